@@ -16,7 +16,8 @@ pub struct JobResponse {
     pub created_by: String,
     /// In RFC 3339
     pub created_at: String,
-    /// The lines or matches that it has dealt with. Null once it has ended without finishing
+    /// The lines or matches that it has dealt with. Null once it has ended without finishing, and
+    /// in a restricted admin's backup, which also lacks the parts and `result`
     pub document_count: Option<u64>,
     /// Of an open job that the gateways run by themselves, once it is planned
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -38,6 +38,12 @@ pub enum Error {
         "changing these labels of document {id:?} needs the scope \"admin\", because a wall would no longer hide it"
     )]
     ProtectedMatch { id: String },
+    /// The caller's credential was revoked, or has expired, during the request.
+    #[error("{reason}")]
+    Unauthorized { reason: String },
+    /// The caller's rights are no longer those with which the request began. A retry has the new ones.
+    #[error("{reason}")]
+    RightsChanged { reason: String },
     /// The operation needs a document that does not exist.
     #[error("no document has the ID {id:?}")]
     NotFound { id: String },
@@ -136,6 +142,7 @@ impl Error {
             Self::Unavailable { .. }
             | Self::Overloaded { .. }
             | Self::Superseded
+            | Self::RightsChanged { .. }
             | Self::WrongMasterKey => Self::OutcomeUnknown {
                 reason: format!("a part may have been applied, then: {self}"),
             },

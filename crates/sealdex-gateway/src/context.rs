@@ -7,7 +7,7 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use sealdex_api::LOG_INDEX_HEADER;
-use sealdex_client::{Arrival, Attempt, Client, Importer, JobKind, SearchRequest};
+use sealdex_client::{Arrival, Attempt, Client, Error, Importer, JobKind, SearchRequest};
 use sealdex_extract::ExtractOptions;
 use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
@@ -125,6 +125,7 @@ pub(crate) struct RequestContext {
     /// JSON that says what the request acted on, or nothing.
     pub audit_target: Vec<u8>,
     pub operation: &'static str,
+    pub class: RequestClass,
     /// See [`Self::begin_audit_record`].
     pub early_audit_write: Option<PendingWrite>,
 }
@@ -136,8 +137,30 @@ impl RequestContext {
 
     /// Returns whether the caller's rule has changed, and adopts the new one.
     pub fn refresh_caller(&mut self) -> Result<bool, ApiError> {
-        let successor = self.state.access.refresh_caller(&self.caller)?;
-        Ok(successor.map(|successor| self.caller = successor).is_some())
+        let Some(successor) = self.state.access.refresh_caller(&self.caller)? else {
+            return Ok(false);
+        };
+        self.caller = successor;
+        self.bind_attempt_to_caller();
+        Ok(true)
+    }
+
+    /// Lets the attempt change documents only while the caller has its present rights.
+    fn bind_attempt_to_caller(&self) {
+        let Some(attempt) = &self.attempt else { return };
+        let (state, caller) = (self.state.clone(), self.caller.clone());
+        // A restore may itself install a wall that applies to its caller.
+        let ignores_rule = self.class == RequestClass::Backup;
+        attempt.set_access_check(move || {
+            let result = match ignores_rule {
+                true => state.access.refresh_caller(&caller).map(drop),
+                false => state.access.check_not_revoked(&caller),
+            };
+            result.map_err(|ApiError { code, message: reason, .. }| match code {
+                ErrorCode::Unauthorized => Error::Unauthorized { reason },
+                _ => Error::RightsChanged { reason },
+            })
+        });
     }
 
     /// Adopts the rights that the caller had when the request arrived, or later ones.
@@ -162,6 +185,7 @@ impl RequestContext {
         }
         attempt.set_user(&self.caller.name, self.caller.get_job_owner());
         self.attempt = Some(attempt);
+        self.bind_attempt_to_caller();
         Ok(())
     }
 

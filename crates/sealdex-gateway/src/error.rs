@@ -136,7 +136,10 @@ impl From<sealdex_client::Error> for ApiError {
             }
             Error::CountMismatch { .. } => ErrorCode::CountMismatch,
             Error::Overloaded { .. } => ErrorCode::Overloaded,
-            Error::Unavailable { .. } | Error::Superseded => ErrorCode::Unavailable,
+            Error::Unauthorized { .. } => ErrorCode::Unauthorized,
+            Error::Unavailable { .. } | Error::Superseded | Error::RightsChanged { .. } => {
+                ErrorCode::Unavailable
+            }
             Error::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
             Error::WrongMasterKey => ErrorCode::WrongMasterKey,
             Error::UnsupportedFormat { .. } | Error::Internal { .. } => ErrorCode::Internal,

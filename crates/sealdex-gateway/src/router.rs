@@ -12,12 +12,13 @@ use axum::routing::{MethodFilter, get, on, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use sealdex_api::LOG_INDEX_HEADER;
+use sealdex_api::access::Permission;
 use sealdex_client::Arrival;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::waits::{Timeline, WaitReason, begin_wait};
 use tower_service::Service;
 
-use crate::access::CallerKind;
+use crate::access::{CallerKind, check_access_at_end};
 use crate::admission::RequestClass;
 use crate::audit::AuditRecord;
 use crate::conditions;
@@ -195,6 +196,7 @@ async fn authenticate_request(
         attempt: None,
         retained_json: None,
         operation: endpoint.operation,
+        class: endpoint.class,
         audit_target: Vec::new(),
         early_audit_write: None,
     })
@@ -232,11 +234,33 @@ async fn run_handler(
     if endpoint.path != "/v1/documents/{id}" || request.method() == Method::PATCH {
         context.synchronize_caller().await?;
     }
-    let result = (endpoint.handler)(context, request).await;
+    let result = run_change(context, endpoint, request).await;
     if result.as_ref().is_err_and(|error| error.code != ErrorCode::OutcomeUnknown) {
         context.get_attempt().discard_unstarted_job().await;
     }
     result
+}
+
+/// Runs a request that may change something. Its attempt checks the caller in each commit of documents.
+async fn run_change(
+    context: &mut RequestContext,
+    endpoint: &Endpoint,
+    mut request: Request,
+) -> HandlerResult {
+    // An update succeeds only with such a commit, so it needs no further barrier.
+    if endpoint.class != RequestClass::Update {
+        let (client, attempt) = (context.state.client.clone(), context.get_attempt().clone());
+        request = request.map(|body| check_access_at_end(body, client, attempt));
+    }
+    let result = (endpoint.handler)(context, request).await;
+    // A request without a commit, such as a dry run, is a read of a state that may follow those
+    // checks. An admin's request can have had other effects.
+    let may_have_applied = endpoint.permission == Permission::Admin
+        || context.get_attempt().has_committed()
+        || result.as_ref().is_err_and(|error| {
+            matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Internal)
+        });
+    if may_have_applied { result } else { context.check_not_revoked().and(result) }
 }
 
 /// Runs a read, and repeats it if its barrier reveals that the caller's walls or grants had changed.

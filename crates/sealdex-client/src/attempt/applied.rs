@@ -14,6 +14,11 @@ impl Attempt {
         Ok(self.get_cluster().log.record_acknowledgment(index).await?)
     }
 
+    /// Whether this attempt has committed a command, or has acknowledged that of another attempt.
+    pub fn has_committed(&self) -> bool {
+        self.applied_index.load(Relaxed) > 0
+    }
+
     /// Returns the index at which an attempt with this key applied, if the replica has it.
     pub(crate) async fn find_applied_index(&self, digest: RequestDigest) -> Result<Option<u64>> {
         let Some(request) = self.find_applied_request().await? else { return Ok(None) };

@@ -111,15 +111,23 @@ impl Attempt {
         if !self.is_step() {
             proposal.fingerprint = digest.compute_fingerprints(proposal.request_id)[guard as usize];
         }
-        self.check_no_long_pause()?;
-        #[expect(clippy::disallowed_methods, reason = "the proposal has its fence")]
-        let proposal = FencedProposal::from_request(proposal);
-        let result = cluster.log.submit_proposal(proposal).await?;
+        let result = self.submit_with_access_check(proposal).await?;
         match result {
             Ok(index) => _ = self.applied_index.fetch_max(index, Relaxed),
             Err(Rejection::JobChanged) => self.check_job()?,
             Err(_) => {}
         }
         Ok(result)
+    }
+
+    /// `proposal` must have the fence of this attempt.
+    pub(super) async fn submit_proposal(
+        &self,
+        proposal: Proposal,
+    ) -> Result<Result<u64, Rejection>> {
+        self.check_no_long_pause()?;
+        #[expect(clippy::disallowed_methods, reason = "the proposal has its fence")]
+        let proposal = FencedProposal::from_request(proposal);
+        Ok(self.get_cluster().log.submit_proposal(proposal).await?)
     }
 }

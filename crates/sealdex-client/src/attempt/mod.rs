@@ -13,6 +13,7 @@
 //! During a [stall](crate::arrival::MIN_STALL), the caller may have given up and sent any request instead.
 //! An update then relies on no equality: it must show that its documents were not written since it arrived.
 
+mod access;
 mod applied;
 mod commit;
 mod delays;
@@ -34,6 +35,7 @@ use futures::future::BoxFuture;
 use identity::Identity;
 pub use job_state::NextStep;
 pub(crate) use job_state::{StoredProgress, check_job_outcome};
+use parking_lot::Mutex;
 use sealdex_protocol::job::JobId;
 use sealdex_scheme::keys::Purpose;
 use tokio::sync::OnceCell;
@@ -45,6 +47,8 @@ use crate::cluster::Cluster;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// See [`Attempt::set_access_check`].
+type AccessCheck = Arc<dyn Fn() -> Result<()> + Send + Sync>;
 /// See [`Attempt::with_job_step`].
 type StepSource = Arc<dyn Fn() -> BoxFuture<'static, Result<NextStep>> + Send + Sync>;
 
@@ -84,6 +88,7 @@ struct Request {
     is_disconnected: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The user's name, and the credential that owns the request's job.
     user: OnceLock<(String, String)>,
+    access_check: Mutex<Option<AccessCheck>>,
     arrival_bounds: OnceCell<ArrivalBounds>,
     /// See [`Attempt::discard_unstarted_job`].
     created_job: OnceLock<JobId>,
@@ -127,6 +132,7 @@ impl Attempt {
             start_index,
             is_disconnected: OnceLock::new(),
             user: OnceLock::new(),
+            access_check: Mutex::default(),
             arrival_bounds: OnceCell::new(),
             created_job: OnceLock::new(),
         };

@@ -66,7 +66,7 @@ impl CallerAuthenticator {
         if caller.kind != CallerKind::BuiltInKey
             && caller.directory_version >= self.client.count_setting_writes()
         {
-            return Ok(None);
+            return caller.check_not_expired().map(|()| None);
         }
         let current = self.find_caller(&caller.token, caller.permission)?;
         current.check_permission()?;

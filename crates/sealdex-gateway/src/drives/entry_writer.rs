@@ -61,7 +61,6 @@ pub(crate) async fn put_files(
                 .for_each(|put| put.entry.removes.retain(|key| *key != resolved.entry.key));
         }
     }
-    context.check_not_revoked()?;
     let (attempt, restriction) = (context.get_attempt(), &context.caller.restriction);
     Ok(reader.client.put_files(puts, attempt, restriction).await?)
 }
@@ -118,7 +117,6 @@ pub(crate) async fn commit_operations(
         EntryOperation::Record { key, .. } => is_restricted && !visible.contains(key),
         _ => false,
     };
-    context.check_not_revoked()?;
     let attempt = context.get_attempt();
     Ok(reader.client.commit_entries(operations, is_ignored, attempt, &reader.restriction).await?)
 }

@@ -152,7 +152,6 @@ pub(crate) async fn put_drive(context: &mut RequestContext, request: Request) ->
         read_json_with_limit(context, request.into_body(), MAX_DRIVE_JSON_BYTES).await?;
     drive.name = normalize_directory(&drive.name)?;
     context.set_audit_target(&drive);
-    context.check_not_revoked()?;
     let client = &context.state.client;
     // A drive decides which sources, and so which rules, the files of other callers get.
     let drive = match context.caller.restriction.is_empty() {

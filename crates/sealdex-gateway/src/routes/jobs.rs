@@ -22,7 +22,8 @@ use crate::response::respond_with_json;
     responses((status = 200, description = "The jobs", body = JobListResponse)))]
 pub(crate) async fn list_jobs(context: &mut RequestContext, _: Request) -> HandlerResult {
     let jobs = context.state.client.list_jobs(get_required_owner(context).as_deref()).await?;
-    Ok(respond_with_json(&JobListResponse { jobs: jobs.into_iter().map(describe_job).collect() }))
+    let jobs = jobs.into_iter().map(|job| describe_job(context, job)).collect();
+    Ok(respond_with_json(&JobListResponse { jobs }))
 }
 
 /// Get a job, with its progress or its result
@@ -30,7 +31,8 @@ pub(crate) async fn list_jobs(context: &mut RequestContext, _: Request) -> Handl
     responses((status = 200, description = "The job", body = JobResponse)))]
 pub(crate) async fn get_job(context: &mut RequestContext, request: Request) -> HandlerResult {
     let (id, owner) = (read_job_id(context, request).await?, get_required_owner(context));
-    respond_with_job(id, context.state.client.find_job_summary(id, owner.as_deref()).await?)
+    let job = context.state.client.find_job_summary(id, owner.as_deref()).await?;
+    respond_with_job(context, id, job)
 }
 
 /// Stop a job for good. What it has applied stays, and its request and every retry get 410
@@ -39,7 +41,8 @@ pub(crate) async fn get_job(context: &mut RequestContext, request: Request) -> H
 pub(crate) async fn cancel_job(context: &mut RequestContext, request: Request) -> HandlerResult {
     let (id, owner) = (read_job_id(context, request).await?, get_required_owner(context));
     let client = &context.state.client;
-    respond_with_job(id, client.cancel_job(id, owner.as_deref(), context.get_attempt()).await?)
+    let job = client.cancel_job(id, owner.as_deref(), context.get_attempt()).await?;
+    respond_with_job(context, id, job)
 }
 
 /// Make the gateways write a backup of one snapshot to a store
@@ -84,7 +87,8 @@ async fn start_job(
 ) -> HandlerResult {
     let client = &context.state.client;
     let id = client.start_background_job(context.get_attempt(), kind, arguments).await?;
-    respond_with_job(id, client.find_job_summary(id, None).await?)
+    let job = client.find_job_summary(id, None).await;
+    respond_with_job(context, id, job.map_err(|error| ApiError::from(error).qualify(true))?)
 }
 
 fn check_backup_name(field: &str, name: &str) -> Result<(), ApiError> {
@@ -108,19 +112,27 @@ async fn read_job_id(context: &mut RequestContext, mut request: Request) -> Resu
     })
 }
 
-fn respond_with_job(id: u64, job: Option<JobSummary>) -> HandlerResult {
+fn respond_with_job(context: &RequestContext, id: u64, job: Option<JobSummary>) -> HandlerResult {
     let job =
         job.ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("no job has the ID {id}")))?;
-    Ok(respond_with_json(&describe_job(job)))
+    Ok(respond_with_json(&describe_job(context, job)))
 }
 
 /// The counts of another user's job describe documents that a restricted admin may not see.
 fn get_required_owner(context: &RequestContext) -> Option<String> {
-    let admin_rule = context.state.access.find_restriction(&context.caller, Permission::Admin);
-    admin_rule.is_none_or(|rule| !rule.is_empty()).then(|| context.caller.get_job_owner())
+    (!is_unrestricted_admin(context)).then(|| context.caller.get_job_owner())
 }
 
-fn describe_job(job: JobSummary) -> JobResponse {
+fn is_unrestricted_admin(context: &RequestContext) -> bool {
+    let admin_rule = context.state.access.find_restriction(&context.caller, Permission::Admin);
+    admin_rule.is_some_and(|rule| rule.is_empty())
+}
+
+fn describe_job(context: &RequestContext, mut job: JobSummary) -> JobResponse {
+    // A backup also has the documents that are hidden from its owner.
+    if job.kind == JobKind::Backup && !is_unrestricted_admin(context) {
+        (job.document_count, job.part_counts, job.result) = (None, None, None);
+    }
     let status = match job.status {
         JobStatus::Running => "running",
         JobStatus::Interrupted => "interrupted",

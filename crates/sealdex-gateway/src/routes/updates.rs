@@ -92,7 +92,6 @@ pub(crate) async fn patch_document(
     context
         .set_audit_target(&json!({ "id": id, "add_keywords": added, "remove_keywords": removed }));
     let change = LabelChange::new(&added, &removed)?;
-    context.check_not_revoked()?;
     let restriction = context.caller.restriction.clone();
     let client = &context.state.client;
     let relabeled =
@@ -153,8 +152,6 @@ pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) 
     let response = BatchResponse { applied: operations.len(), missing };
     let operations = operations.into_iter().enumerate().map(convert_operation);
     let operations = operations.collect::<Result<_, _>>()?;
-    // The body can arrive long after the request head was authenticated.
-    context.check_not_revoked()?;
     let restriction = &context.caller.restriction;
     context.state.client.apply_attempt(operations, context.get_attempt(), restriction).await?;
     Ok(respond_with_json(&response))
@@ -201,9 +198,7 @@ async fn apply_conditionally(
     let state = context.state.clone();
     let client = &state.client;
     let write_count = client.count_setting_writes();
-    if let Some(attempt) = context.get_attempt().begin_optimistic_round(write_count)
-        && context.check_not_revoked().is_ok()
-    {
+    if let Some(attempt) = context.get_attempt().begin_optimistic_round(write_count) {
         let restriction = &context.caller.restriction;
         let applying =
             client.apply_conditionally(operation.clone(), condition.clone(), &attempt, restriction);
@@ -212,7 +207,6 @@ async fn apply_conditionally(
         }
     }
     context.synchronize_caller().await?;
-    context.check_not_revoked()?;
     let restriction = &context.caller.restriction;
     Ok(client.apply_conditionally(operation, condition, context.get_attempt(), restriction).await?)
 }

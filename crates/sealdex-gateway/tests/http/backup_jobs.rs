@@ -357,3 +357,21 @@ async fn s3_store_needs_explicit_credentials_and_follows_no_redirect() {
     request.expect_error(503, "307").await;
     assert!(elsewhere.accept().is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_job_shows_a_walled_admin_no_count() {
+    let store = TempDir::new().unwrap();
+    let (_system, admin) = start_with_store(store.path()).await;
+    admin.put_document("hidden", json!({"keywords": ["client:acme"]})).await;
+    let walled = admin.create_key(json!({"name": "walled", "scope": "admin"})).await;
+    let wall = json!({"deny": ["client:acme"], "people": ["walled"]});
+    admin.request("PUT /v1/walls/conflict").json(&wall).expect_json().await;
+    let job = run_job(&walled, "backup", json!({"store": "nas", "name": "first"})).await;
+    assert_eq!(job["status"], "finished");
+    let list = walled.request("GET /v1/jobs").expect_json().await;
+    for job in [&job, &list["jobs"][0]] {
+        assert!(job["document_count"].is_null() && job["result"].is_null(), "{job}");
+    }
+    let job = admin.request(&format!("GET /v1/jobs/{}", job["id"])).expect_json().await;
+    assert_eq!(job["document_count"], 1);
+}

@@ -47,6 +47,7 @@ mod restored_sign_ins;
 mod restores;
 mod resumed_imports;
 mod retries;
+mod revocations;
 mod spelling;
 mod startup;
 mod term_report;

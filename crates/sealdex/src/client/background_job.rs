@@ -112,6 +112,7 @@ pub(super) async fn wait_for_job(
 pub(super) fn format_parts(job: &JobResponse) -> String {
     match job.finished_part_count.zip(job.part_count) {
         Some((finished_count, part_count)) => format!("{finished_count} of {part_count} parts"),
+        None if job.document_count.is_none() => "running".to_owned(),
         None => "planning".to_owned(),
     }
 }
@@ -136,6 +137,9 @@ fn print_result(job: JobResponse, output: JobOutput, elapsed: Option<Duration>) 
                 "Backed up {documents}{duration}, and wrote {} with {stored_document_count} of them.\n",
                 indicatif::HumanBytes(byte_count)
             ))
+        }
+        _ if job.document_count.is_none() => {
+            write_output(format!("Job {} has finished.\n", job.id))
         }
         _ => write_output(format!("Job {} has finished, with {documents}.\n", job.id)),
     }
