@@ -32,6 +32,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 
 ### access
 
+- [Checking access in the commit](decisions/access/access-at-commit.md)
 - [Enforcing API keys on stateless gateways](decisions/access/access-control.md)
 - [The audit log: when a record is written, and how a loss shows](decisions/access/audit-log.md)
 - [Replacing the certificate authority](decisions/access/authority-replacement.md)
@@ -47,12 +48,16 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Client commands](decisions/clients/client-commands.md)
 - [The export archive, and the page's replacements and sign-out](decisions/clients/export-archive-and-page-updates.md)
 - [Kubernetes manifests](decisions/clients/kubernetes-manifests.md)
+- [The page's selection holds versions, and the gateway checks them](decisions/clients/page-selection.md)
 - [One implementation for the synchronous and the asynchronous Python client](decisions/clients/python-async-and-transfers.md)
 
 ### drives
 
 - [Where the cluster records the files of a drive](decisions/drives/file-entries.md)
 - [A first `add` of millions of files](decisions/drives/large-listings.md)
+- [Comparing a file's messages with a stored mailbox](decisions/drives/mailbox-comparison.md)
+- [What a restricted caller may store about drives](decisions/drives/restricted-callers.md)
+- [Rules follow markers and identifying content](decisions/drives/rules-follow-markers.md)
 - [Shared drives](decisions/drives/shared-drives.md)
 - [Synchronizing by recorded entries](decisions/drives/synchronization.md)
 
@@ -61,10 +66,14 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Record format 4 and analyzer 5](decisions/files/analyzer-5.md)
 - [Splitting a mailbox or an archive into files](decisions/files/container-splitting.md)
 - [One document for each member of a container](decisions/files/containers.md)
+- [Imports copy containers, and own what they leave pending](decisions/files/copied-containers.md)
 - [Attachments as documents](decisions/files/families.md)
 - [Text extraction](decisions/files/file-extraction.md)
 - [File formats, OCR and parser isolation](decisions/files/file-formats.md)
+- [One set of fingerprints for every form of a message](decisions/files/fingerprints.md)
 - [Starting parser processes](decisions/files/fork-server.md)
+- [A replacement matches all members before it writes](decisions/files/member-matching.md)
+- [A pending change excludes everything else](decisions/files/pending-changes.md)
 - [PST files and large mailboxes](decisions/files/pst.md)
 - [Text that was lost without a warning](decisions/files/silent-text-loss.md)
 - [One time zone for the dates that state none](decisions/files/time-zone.md)
@@ -116,6 +125,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Architecture](decisions/project/architecture.md)
 - [The archive workload](decisions/project/archive-workload.md)
 - [Checking every answer of the benchmark](decisions/project/benchmark-checking.md)
+- [What waits for `finalize`](decisions/project/cluster-version-gate.md)
 - [One function replaces a file](decisions/project/durable-files.md)
 - [Fault testing](decisions/project/fault-testing.md)
 - [A `day` mix with walled writers and holds](decisions/project/harder-day-mix.md)
@@ -127,8 +137,10 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 
 - [Alternatives, exclusions and pages](decisions/queries/alternatives-and-exclusions.md)
 - [The analyzer reads plain words without its general tokenizer](decisions/queries/analyzer-speed.md)
+- [A cut passage is marked by a word, and unknown to deletions](decisions/queries/cut-passages.md)
 - [One edit, and suggested spellings](decisions/queries/edit-distance.md)
 - [The grammar grows by extensions, and stored queries name their version](decisions/queries/grammar-versions.md)
+- [A hold or a wall covers its frozen meaning and the search's](decisions/queries/one-reading.md)
 - [The query language](decisions/queries/query-language.md)
 - [Queries that were answered, but not as meant](decisions/queries/query-readings.md)
 - [A range keeps the previous release's meaning during an upgrade](decisions/queries/ranges-during-an-upgrade.md)
@@ -147,6 +159,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [One memory budget](decisions/resources/memory-budget.md)
 - [Overload, and one fair queue for each class](decisions/resources/overload.md)
 - [A limit on the rate of refusals](decisions/resources/refusal-rate.md)
+- [The largest reply to each call](decisions/resources/reply-limits.md)
 - [Threads, batches and shards against the CPU target](decisions/resources/request-threads.md)
 - [Transport and thread counts](decisions/resources/transport.md)
 - [Reporting waits](decisions/resources/waits.md)
@@ -180,6 +193,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 
 - [Backups, restores and verifications as jobs](decisions/storage/backup-jobs.md)
 - [Imports, merges and rebuilds at full size](decisions/storage/bulk-transfers.md)
+- [Who may use the last free space](decisions/storage/disk-reserves.md)
 - [Erasure coding the text lists](decisions/storage/erasure-coded-text-lists.md)
 - [File I/O on servers](decisions/storage/file-io.md)
 - [A server whose segments exceed its memory](decisions/storage/index-beyond-memory.md)
@@ -187,6 +201,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Seals and merges at 2,000 text updates a second](decisions/storage/merges-under-updates.md)
 - [Erasure coding of objects](decisions/storage/object-coding.md)
 - [Contents live in packs, each under its own key](decisions/storage/packs.md)
+- [The size of a rewritten pack in the log](decisions/storage/padded-pack-sizes.md)
 - [Small fragments are pages of one file](decisions/storage/page-file.md)
 - [One rewrite in each purge deadline](decisions/storage/purge-schedule.md)
 - [Who rebuilds the fragments of a replaced disk](decisions/storage/rebalancing.md)
@@ -205,6 +220,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Streaming import, export and backup](decisions/updates/import-and-backup-streams.md)
 - [Imports and conditional updates](decisions/updates/import-ordering.md)
 - [Building one part of an import while another is uploaded](decisions/updates/import-overlap.md)
+- [One import of several requests](decisions/updates/import-parent.md)
 - [The pipeline of a large import](decisions/updates/import-pipeline.md)
 - [Imports in one pass, and incremental backups](decisions/updates/imports.md)
 - [A pipe in one pass](decisions/updates/piped-imports.md)

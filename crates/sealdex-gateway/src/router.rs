@@ -235,7 +235,8 @@ async fn run_handler(
         context.synchronize_caller().await?;
     }
     let result = run_change(context, endpoint, request).await;
-    if result.as_ref().is_err_and(|error| error.code != ErrorCode::OutcomeUnknown) {
+    // A retry needs the job's record of the writes since its start.
+    if result.as_ref().is_err_and(|error| !error.is_retryable()) {
         context.get_attempt().discard_unstarted_job().await;
     }
     result

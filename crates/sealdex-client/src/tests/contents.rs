@@ -44,7 +44,10 @@ async fn streamed_content_stays_readable_when_a_compaction_moves_it() {
 
     client.delete_document("large").await.unwrap();
     client.compact().await.unwrap();
-    assert_eq!(client.get_status().await.unwrap().object_count, 0);
+    assert!(client.0.cluster.read_state(|state| state.added.packs.iter_packs().next().is_none()));
+    // Only the row with the file's fingerprint remains.
+    let status = client.get_status().await.unwrap();
+    assert!(status.object_count == 1 && status.object_bytes < 20_000, "{}", status.object_bytes);
 }
 
 #[tokio::test(flavor = "multi_thread")]
