@@ -155,7 +155,6 @@ def test_sender_has_the_address_of_an_equal_recipient(cluster, add_file):
     check_behavior(ids, "the message has neither its sender's address nor a warning")
 
 
-@known_bug("load-file-repeats-outlook-recipients")
 def test_load_file_has_each_recipient_once(cluster, add_file, directory):
     recipient = "Bob Ray", "bob@firm.example", "bob@firm.example"
     add_file("ann/mail.pst", build_pst(build_message("lease", "agenda"), recipient=recipient))

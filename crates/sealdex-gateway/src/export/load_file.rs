@@ -9,6 +9,7 @@ use sealdex_api::{CUSTODIAN_FIELD, ConcordanceOptions, DuplicateGroup, escape_fo
 use sealdex_client::{BodyKind, StoredDocument};
 use sealdex_text::fields::{parse_field_name, split_field_label};
 
+use super::mailboxes::join_mailboxes;
 use crate::error::ApiError;
 use crate::request::UTF8_BOM;
 
@@ -117,10 +118,10 @@ impl LoadFile {
         let to = document.fields.to.iter().filter(|&recipient| recipients.insert(recipient));
         let cells = [
             document.date.map(|date| date.to_string()).unwrap_or_default(),
-            document.fields.from.join("; "),
-            Vec::from_iter(to.map(String::as_str)).join("; "),
-            mail.cc.join("; "),
-            mail.bcc.join("; "),
+            join_mailboxes(&document.fields.from),
+            join_mailboxes(to),
+            join_mailboxes(&mail.cc),
+            join_mailboxes(&mail.bcc),
             mail.subjects.first().cloned().unwrap_or_default(),
             name.to_owned(),
             document.content_length.to_string(),

@@ -3,5 +3,6 @@
 pub(crate) mod analysis;
 pub(crate) mod expected_versions;
 pub(crate) mod load_file;
+mod mailboxes;
 pub(crate) mod manifest;
 pub(crate) mod scan;
