@@ -218,6 +218,8 @@ def test_scan_has_an_excerpt_and_opens_as_text(page, client):
 
 def test_history_restores_search_page_and_document(page):
     submit_search(page, "litigation")
+    # A later page has a range only if the first one was left with its count.
+    expect(page.locator("#page-range")).to_contain_text("12 of 30")
     page.click("#next-page")
     expect(page.locator("#page-range")).to_contain_text("24 of 30")
     expect(page.locator("#result-count")).to_be_focused()
