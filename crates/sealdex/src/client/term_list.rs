@@ -22,6 +22,19 @@ static ITEM_MARKER: LazyLock<Regex> = LazyLock::new(|| {
 static CELL_BOUNDARY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\D[,;]\S|[,;][^\s\d]").expect("the pattern is valid"));
 
+/// A line that a spreadsheet may have quoted because of its separator, or else a phrase.
+static QUOTED_CELL: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#"^"[^"]*[,;][^"]*"$"#).expect("the pattern is valid"));
+
+/// What is an operator in a query, and text or an error in a phrase.
+static OPERATOR: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"\b(?:AND|OR|NOT)\b|(?i:\s(?:w|pre)?/\d)|[|~]|\s-\w|\w:\w")
+        .expect("the pattern is valid")
+});
+
+/// More lines than this above a table, and than it has terms, may be terms themselves.
+const MAX_TITLE_LINES: usize = 3;
+
 #[derive(Debug, PartialEq)]
 pub(super) struct TermList {
     pub terms: Vec<String>,
@@ -69,7 +82,7 @@ fn read_table(
     let header = records.next().expect("the header is a record");
     let start = header.position().map_or(0, |position| position.byte() as usize);
     check_quotes(&text[start..], delimiter).context("the table is invalid")?;
-    let mut terms = Vec::new();
+    let (mut terms, mut has_single_cell) = (Vec::new(), false);
     // Concatenated tables repeat their header.
     for record in records.filter(|record| list_column_names(record) != list_column_names(&header)) {
         let term =
@@ -78,16 +91,33 @@ fn read_table(
             record.iter().skip(header.len()).all(|cell| cell.trim().is_empty()),
             "the row of {term:?} has more cells than the header; put a term with a separator in quotes"
         );
+        has_single_cell |= record.len() == 1 && !record[0].trim().is_empty();
         terms.extend((!term.is_empty()).then_some(term));
     }
-    Ok(TermList { terms, skipped_lines: Vec::new() })
+    let skipped_lines = Vec::from_iter(list_lines(&text[..start]).map(str::to_owned));
+    // No spreadsheet writes a space after a separator, as the term `terms, conditions` has.
+    let is_typed = header.iter().skip(1).any(|cell| cell.starts_with(' '));
+    let is_ambiguous = is_typed && (has_single_cell || !skipped_lines.is_empty())
+        || skipped_lines.len() > MAX_TITLE_LINES.max(terms.len());
+    ensure!(
+        !is_ambiguous,
+        "the line {:?} may be a term or the header of a table; put a term in parentheses, or make \
+         the header the first line, with a cell in each row for each of its columns",
+        list_lines(&text[start..]).next().unwrap_or_default()
+    );
+    Ok(TermList { terms, skipped_lines })
 }
 
-fn read_lines(text: &str) -> Result<TermList> {
+/// Returns the lines of `text` that are not empty, without outer spaces and separators.
+fn list_lines(text: &str) -> impl Iterator<Item = &str> {
     let lines = text.split(['\r', '\n']).map(|line| {
         line.trim_matches(|next: char| next.is_whitespace() || "\u{feff}\u{1a},;".contains(next))
     });
-    let lines = Vec::from_iter(lines.filter(|line| !line.is_empty()));
+    lines.filter(|line| !line.is_empty())
+}
+
+fn read_lines(text: &str) -> Result<TermList> {
+    let lines = Vec::from_iter(list_lines(text));
     let has_cells = |line: &&str| CELL_BOUNDARY.is_match(line);
     ensure!(
         lines.len() < 2 || !lines.iter().all(has_cells),
@@ -113,6 +143,11 @@ fn read_lines(text: &str) -> Result<TermList> {
                 "the line {line:?} has several columns; add a header that names one of them `term`"
             );
         }
+        ensure!(
+            !(QUOTED_CELL.is_match(line) && (header_index.is_some() || OPERATOR.is_match(line))),
+            "the line {line} may be a phrase, or a query that a spreadsheet has quoted; put a \
+             phrase in parentheses, or give the table a second column"
+        );
         terms.push(remove_cell_quotes(&term).unwrap_or_else(|| term.into_owned()));
     }
     Ok(TermList { terms, skipped_lines: skipped.iter().map(|&line| line.to_owned()).collect() })
@@ -152,6 +187,11 @@ mod tests {
             (b"\x93lease\x94", "UTF-8"),
             (b"lease\tann\nrent\tbob", "names one of them `term`"),
             (b"no,wording\n1,lease", "names one of them `term`"),
+            (b"term\nlease\n\"Smith, John\"\n", "\"Smith, John\" may be a phrase"),
+            (b"lease\n\"rebate AND $1,000\"\n", "may be a phrase"),
+            (b"lease\nterms, conditions\nSmith, John\n", "\"terms, conditions\" may be a term"),
+            (b"terms, conditions\nSmith, John\nlease\n", "may be a term"),
+            (b"a\nb\nc\nd\nterms,conditions\nSmith,John\n", "may be a term"),
             (b"term,party\nSmith, John,a\n", "more cells"),
             (b"term,party\n\"a b\" w/5 c,a\n", "quote"),
         ] {
