@@ -73,7 +73,7 @@ def test_production_has_family_ranges_and_only_named_labels(client: Client, tmp_
         ["12", "", "", ""],
     ]
     columns = ["ENDBATES", "DOCDATE", "TO", "CC", "SUBJECT", "CUSTODIAN"]
-    expected = ["AB-00000007", "2031-03-04", "b@b.example", "c@c.example", "'=1+1 þór", "bob; eve"]
+    expected = ["AB-00000007", "2031-03-04", "b@b.example", "c@c.example", "=1+1 þór", "bob; eve"]
     assert [rows[0][name].strip() for name in columns] == expected
     assert (rows[2]["FILENAME"], rows[5]["NATIVELINK"]) == ("prices.txt", "")
     for row, word in zip(rows, ["cover", "forwarded", "rebate", "menu", "lease"], strict=False):
@@ -85,3 +85,30 @@ def test_production_has_family_ranges_and_only_named_labels(client: Client, tmp_
 
     with pytest.raises(SealdexError, match="bates_prefix"):
         client.export_production("matter:p1", path, "../AB")
+
+
+@pytest.mark.parametrize("expands_attachments", [False, True])
+def test_production_states_each_messages_own_headers(
+    client: Client, tmp_path: Path, expands_attachments: bool
+) -> None:
+    attached = build_message("Prices", "attached")
+    attached.replace_header("From", "eve@e.example")
+    attached.replace_header("Cc", "b@b.example")
+    attached["Bcc"] = "informant@e.example"
+    label = f"matter:headers-{expands_attachments}"
+    message = build_message("Re: the 'Acme' deal, -5%", label)
+    message["Delivered-To"] = "blind@b.example"
+    message.add_attachment(attached, filename="attached.eml")
+    message.add_attachment("menu", filename="menu.txt")
+    client.upload_bytes(
+        f"{label}.eml", message.as_bytes(), [label], expand_attachments=expands_attachments
+    )
+    client.export_production(label, tmp_path / "production.zip", "A")
+    with zipfile.ZipFile(tmp_path / "production.zip") as archive:
+        lines = archive.read("loadfile.dat").decode("utf-8-sig").splitlines()
+    names = ["FROM", "TO", "CC", "BCC", "SUBJECT"]
+    rows = csv.DictReader(lines, delimiter="\x14", quotechar="þ")
+    sources = [message, attached, message] if expands_attachments else [message]
+    assert [[row[name] for name in names] for row in rows] == [
+        [source.get(name, "") for name in names] for source in sources
+    ]

@@ -63,6 +63,7 @@ pub use fork_server::{ForkServerPool, run_fork_server};
 use format::Format;
 pub use format::HEAD_BYTES;
 use input::MonitoredInput;
+pub use mail::own_headers::MessageHeaders;
 pub use ocr::AcquireOcrPermit;
 use ocr::OcrQueue;
 pub use options::ExtractOptions;
@@ -81,6 +82,28 @@ pub use worker_command::WORKER_SUBCOMMAND;
 /// One that the file did not cause is also in [`Extraction::interruption`].
 pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> Extraction {
     extract_input(Format::open_file(path, file_name), file_name, options)
+}
+
+/// Returns the own headers of the file at `path`, unless it is no readable message. Blocks.
+///
+/// Fails with the reason of an interruption that the file did not cause.
+pub fn read_message_headers(
+    path: &Path,
+    file_name: &str,
+    options: &ExtractOptions,
+) -> std::result::Result<Option<MessageHeaders>, String> {
+    let (file, format) = Format::open_file(path, file_name).map_err(|error| error.to_string())?;
+    let Some(program) = &options.worker_program else {
+        return Ok(mail::read_own_headers(file, format));
+    };
+    let launcher = WorkerLauncher { program, fork_servers: options.fork_servers.as_ref() };
+    let (task, input) = (Task::ReadHeaders { format }, WorkerInput::File(file));
+    let (mut timeout, mut headers) = (options.timeout, None);
+    let result = process::run_worker(launcher, task, &mut timeout, input, |line, _| {
+        headers = process::parse_event(line)?;
+        Ok(())
+    });
+    result.err().and_then(|error| error.describe_interruption()).map_or(Ok(headers), Err)
 }
 
 /// Whether the file with `bytes` is a text that needs no parser process.

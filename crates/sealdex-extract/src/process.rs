@@ -51,6 +51,8 @@ pub(super) enum Task {
     Parse { format: Format, has_ocr: bool },
     /// Like `Parse`, with the events of the members of a container. Standard input must be a file.
     Split { format: Format, options: WalkOptions },
+    /// Write the own headers of the message on standard input as one line of JSON, or `null`.
+    ReadHeaders { format: Format },
     /// Become `program`, with access to `readable_paths` only.
     Execute { program: PathBuf, arguments: Vec<String>, readable_paths: Vec<PathBuf> },
 }

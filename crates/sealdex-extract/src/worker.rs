@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::dispatch::parse_stream;
 use super::limits::MAX_MEMORY_BYTES;
+use super::mail::read_own_headers;
 use super::process::{PROTOCOL_VERSION, Task, VERSION_ERROR, WorkerRequest};
 #[cfg(target_os = "linux")]
 use super::sandbox;
@@ -48,6 +49,12 @@ pub fn run_extraction_worker(request: &str) -> io::Result<()> {
                 Ok(())
             };
             walk_container(file, format, options, &mut sink).map_err(io::Error::other)
+        }
+        Task::ReadHeaders { format } => {
+            #[cfg(target_os = "linux")]
+            sandbox::confine_parser().map_err(io::Error::other)?;
+            write_event(read_own_headers(io::stdin().lock(), format));
+            Ok(())
         }
         Task::Execute { program, arguments, readable_paths } => {
             #[cfg(target_os = "linux")]

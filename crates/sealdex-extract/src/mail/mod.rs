@@ -11,9 +11,11 @@ pub(super) mod headers;
 pub(super) mod identity;
 pub(super) mod mime;
 pub(super) mod outlook;
+pub(super) mod own_headers;
 pub(super) mod series;
 
 use std::borrow::Cow;
+use std::io::Read;
 
 use mail_parser::Message;
 
@@ -22,10 +24,12 @@ use self::mime::{
     decode_body, find_parts, get_attachment_name, get_default_type, get_media_type, get_parameter,
     is_resource,
 };
+use self::own_headers::MessageHeaders;
 use self::series::{classify_successor, end_typed_headers, find_second_message, split_messages};
 use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
+use super::limits::MAX_FILE_BYTES;
 use super::mail_syntax::{
     Introduction, classify_cover, find_headers, find_separators, has_content, has_mail_headers,
     is_envelope, is_quoting_text, split_lines, strip_envelope,
@@ -33,6 +37,22 @@ use super::mail_syntax::{
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
 use super::text_file;
+
+/// Returns `None` unless `input`, which has `format`, is one readable message.
+pub(super) fn read_own_headers(input: impl Read, format: Format) -> Option<MessageHeaders> {
+    match format {
+        Format::Compound => {
+            let mut bytes = Vec::new();
+            input.take(MAX_FILE_BYTES).read_to_end(&mut bytes).ok()?;
+            outlook::read_own_headers(&bytes)
+        }
+        // A member of a mailbox may begin with its envelope line.
+        Format::Email | Format::EmailOrMbox | Format::Mbox => {
+            own_headers::read_mime_headers(input, strip_emlx_framing)
+        }
+        _ => None,
+    }
+}
 
 pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
     let bytes = &*normalize_lines(bytes)?;

@@ -8,6 +8,7 @@ use mail_parser::DateTime;
 
 use super::body::extract_plain_text;
 use super::headers;
+use super::own_headers::{MessageHeaders, format_mailbox, list_own_headers};
 use crate::binary::read_u32;
 use crate::error::{ExtractError, Result};
 use crate::event::{Field, StatedZone};
@@ -89,6 +90,12 @@ pub(crate) fn extract_message(storages: &mut Storages, path: &Path, output: &mut
     }
     item.other_decodings.iter().for_each(|text| output.add_alternative(text));
     Ok(())
+}
+
+/// Returns `None` unless the compound file `bytes` is a readable MSG file.
+pub(super) fn read_own_headers(bytes: &[u8]) -> Option<MessageHeaders> {
+    let mut storages = Storages::open(bytes).ok().filter(|_| is_outlook_item(bytes))?;
+    Item::open(&mut storages, Path::new("/")).ok()?.list_own_headers().ok()
 }
 
 /// Whether the compound file `bytes` is an MSG file.
@@ -187,6 +194,55 @@ impl<'a, 'file> Item<'a, 'file> {
             })
         }));
         Ok(())
+    }
+
+    fn list_own_headers(&mut self) -> Result<MessageHeaders> {
+        let path = self.path;
+        let subject = self.read_string(path, SUBJECT)?.trim().to_owned();
+        let mut own = MessageHeaders { subject, ..MessageHeaders::default() };
+        let recipients = self.storages.list_storages(path, "__recip");
+        // `From` is the person on whose behalf the message was sent, who is the last of `SENDERS`.
+        for (name, address) in SENDERS {
+            let name = self.read_string(path, name)?;
+            let mut address = self.find_address(path, &name, address)?;
+            if is_exchange_name(&address) {
+                address = self.find_recipient_address(&recipients, &address)?.unwrap_or(address);
+            }
+            if let Some(mailbox) = format_mailbox(&name, &address) {
+                own.mailboxes[0] = vec![mailbox];
+            }
+        }
+        for recipient in &recipients {
+            let name = self.read_string(recipient, DISPLAY_NAME)?;
+            let properties = self.storages.read_stream(recipient, PROPERTIES_STREAM)?;
+            let recipient_type = find_number(&properties.unwrap_or_default(), &[RECIPIENT_TYPE]);
+            let index =
+                match select_recipient_field(recipient_type.unwrap_or_default())(String::new()) {
+                    Field::Cc(_) => 2,
+                    Field::Bcc(_) => 3,
+                    _ => 1,
+                };
+            let address = self.find_address(recipient, &name, RECIPIENT_ADDRESS)?;
+            own.mailboxes[index].extend(format_mailbox(&name, &address));
+        }
+        for (mailboxes, identifier) in own.mailboxes[1..].iter_mut().zip(RECIPIENT_LISTS) {
+            if mailboxes.is_empty() {
+                let names = self.read_string(path, &[identifier])?;
+                mailboxes
+                    .extend(names.split(';').filter_map(|name| format_mailbox(name.trim(), "")));
+            }
+        }
+        let transport_headers = self.read_string(path, TRANSPORT_HEADERS)? + "\n\n";
+        let sent = headers::parse_headers(&transport_headers).as_ref().map(list_own_headers);
+        // These have SMTP addresses where the properties have none.
+        for (mailboxes, sent) in own.mailboxes.iter_mut().zip(sent.unwrap_or_default().mailboxes) {
+            let has_addresses =
+                !mailboxes.is_empty() && mailboxes.iter().all(|next| next.contains('@'));
+            if !has_addresses && sent.len() >= mailboxes.len() {
+                *mailboxes = sent;
+            }
+        }
+        Ok(own)
     }
 
     /// Prefers an SMTP address to an Exchange name, also one that another role of `name` has.

@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use indexmap::IndexSet;
-use sealdex_api::{CUSTODIAN_FIELD, ConcordanceOptions, DuplicateGroup, escape_formulas};
+use sealdex_api::{CUSTODIAN_FIELD, ConcordanceOptions, DuplicateGroup};
 use sealdex_client::{BodyKind, StoredDocument};
+use sealdex_extract::MessageHeaders;
 use sealdex_text::fields::{parse_field_name, split_field_label};
 
 use super::mailboxes::join_mailboxes;
@@ -48,7 +49,13 @@ struct Row {
     id: String,
     family_id: Option<String>,
     parent_id: Option<String>,
-    /// The encoded cells after the numbers.
+    /// The encoded cell of the date.
+    date: String,
+    /// The encoded cells from `FROM` to `SUBJECT`.
+    headers: String,
+    /// Without headers of its own, an attachment has those of its message.
+    has_own_headers: bool,
+    /// The encoded cells after those.
     metadata: String,
 }
 
@@ -97,6 +104,7 @@ impl LoadFile {
         &mut self,
         index: usize,
         document: &StoredDocument,
+        headers: Option<MessageHeaders>,
         copies: Option<&DuplicateGroup>,
     ) -> Option<DocumentPaths> {
         let number = self.format_number(index);
@@ -113,16 +121,7 @@ impl LoadFile {
             native: format!("NATIVES/{number}{extension}"),
             text: format!("TEXT/{number}.txt"),
         });
-        let mail = document.get_mail_fields();
-        let mut recipients = IndexSet::<&String>::from_iter(mail.cc.iter().chain(&mail.bcc));
-        let to = document.fields.to.iter().filter(|&recipient| recipients.insert(recipient));
         let cells = [
-            document.date.map(|date| date.to_string()).unwrap_or_default(),
-            join_mailboxes(&document.fields.from),
-            join_mailboxes(to),
-            join_mailboxes(&mail.cc),
-            join_mailboxes(&mail.bcc),
-            mail.subjects.first().cloned().unwrap_or_default(),
             name.to_owned(),
             document.content_length.to_string(),
             document.content_hash.map(hex::encode).unwrap_or_default(),
@@ -135,6 +134,11 @@ impl LoadFile {
             id: id.clone(),
             family_id: role.map(|role| role.get_family_id(id).into()),
             parent_id: role.and_then(|role| role.get_parent_id(id)).map(Into::into),
+            date: encode_cells([document.date.map(|date| date.to_string()).unwrap_or_default()]),
+            has_own_headers: headers.is_some(),
+            headers: encode_cells(
+                headers.map_or_else(|| format_search_fields(document), format_headers),
+            ),
             metadata: encode_cells(cells.into_iter().chain(named)),
         };
         self.rows.insert(index, row);
@@ -158,7 +162,10 @@ impl LoadFile {
             let parent = row.parent_id.as_ref().and_then(|id| indexes.get(id).copied());
             let numbers = [Some(index), Some(index), first, last, parent]
                 .map(|index| index.map(|index| self.format_number(index)).unwrap_or_default());
-            bytes.extend(format!("{}\u{14}{}\r\n", encode_cells(numbers), row.metadata).bytes());
+            let message =
+                parent.filter(|_| !row.has_own_headers).map_or(row, |index| &self.rows[&index]);
+            let cells = [&encode_cells(numbers), &row.date, &message.headers, &row.metadata];
+            bytes.extend((cells.map(String::as_str).join("\u{14}") + "\r\n").bytes());
         }
         bytes
     }
@@ -166,6 +173,25 @@ impl LoadFile {
     fn format_number(&self, index: usize) -> String {
         format!("{}{:08}", self.prefix, self.first_number + index)
     }
+}
+
+fn format_headers(MessageHeaders { mailboxes, subject }: MessageHeaders) -> [String; 5] {
+    let [from, to, cc, bcc] = mailboxes.map(|mailboxes| mailboxes.join("; "));
+    [from, to, cc, bcc, subject]
+}
+
+/// Like [`format_headers`], for a document that is no message. Its field `to` includes the copies.
+fn format_search_fields(document: &StoredDocument) -> [String; 5] {
+    let mail = document.get_mail_fields();
+    let mut recipients = IndexSet::<&String>::from_iter(mail.cc.iter().chain(&mail.bcc));
+    let to = document.fields.to.iter().filter(|&recipient| recipients.insert(recipient));
+    [
+        join_mailboxes(&document.fields.from),
+        join_mailboxes(to),
+        join_mailboxes(&mail.cc),
+        join_mailboxes(&mail.bcc),
+        mail.subjects.first().cloned().unwrap_or_default(),
+    ]
 }
 
 /// Returns the extension of `name` with its dot, if that is safe in a path.
@@ -193,8 +219,7 @@ pub(super) fn list_field_values<'a>(document: &'a StoredDocument, field: &str) -
 /// Many readers split at line ends and delimiters before they look at quotes, so no cell has one.
 fn encode_cells(cells: impl IntoIterator<Item = String>) -> String {
     let is_separator = |next: char| next.is_control() || "\u{2028}\u{2029}".contains(next);
-    let encode_cell = |cell: String| {
-        format!("þ{}þ", escape_formulas(&cell.replace(is_separator, " ")).replace('þ', "þþ"))
-    };
+    let encode_cell =
+        |cell: String| format!("þ{}þ", cell.replace(is_separator, " ").replace('þ', "þþ"));
     Vec::from_iter(cells.into_iter().map(encode_cell)).join("\u{14}")
 }

@@ -5,4 +5,5 @@ pub(crate) mod expected_versions;
 pub(crate) mod load_file;
 mod mailboxes;
 pub(crate) mod manifest;
+pub(crate) mod message_headers;
 pub(crate) mod scan;

@@ -27,6 +27,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::export::expected_versions::ExpectedVersions;
 use crate::export::load_file::{LoadFile, build_sort_key};
 use crate::export::manifest::Manifest;
+use crate::export::message_headers::read_content_and_headers;
 use crate::export::scan::{ContentStream, start_content_read, start_text_read};
 use crate::limits::MEMORY_PER_QUERY_REQUEST;
 use crate::readable_text::{TextPurpose, estimate_read_memory, read_readable_text};
@@ -215,11 +216,12 @@ pub(crate) async fn export_by_query(
     }
     let matches = plan_reads(versions, &omitted_ids);
     let (state, user) = (context.state.clone(), context.get_user_share());
-    let selection = Arc::new((context.state.clone(), context.caller.clone()));
+    let selection = Arc::new((context.state.clone(), context.caller.clone(), user.clone()));
+    let is_production = load_file.is_some();
     let reads = futures::stream::iter(matches).map(move |(row_index, id, version)| {
         let selection = selection.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
-            let (state, caller) = &*selection;
+            let (state, caller, user) = &*selection;
             let document = state.client.read_version(&version).await?;
             let restriction = &caller.restriction;
             // A label that hides the document also hides its earlier version.
@@ -230,8 +232,12 @@ pub(crate) async fn export_by_query(
             state.access.check_not_revoked(caller)?;
             let is_allowed = restriction.allows_document(&document)?
                 && restriction.allows_document(current.as_ref().unwrap_or(&document))?;
-            let content = is_allowed.then(|| start_content_read(&state.client, &document));
-            Ok::<_, ApiError>((row_index, id, is_allowed.then_some(document), content))
+            let (content, headers) = match (is_allowed, is_production) {
+                (false, _) => return Ok((row_index, id, None, None, None)),
+                (true, false) => (start_content_read(&state.client, &document), None),
+                (true, true) => read_content_and_headers(state, user, &document).await?,
+            };
+            Ok::<_, ApiError>((row_index, id, Some(document), Some(content), headers))
         }))
     });
     let produce = async move |writer: BodyWriter| {
@@ -240,12 +246,13 @@ pub(crate) async fn export_by_query(
         if let Some(mut load_file) = load_file {
             while let Some(read) = reads.next().await {
                 // The load file may not say which one is missing.
-                let (row_index, _, Some(document), Some(content)) = read?? else {
+                let (row_index, _, Some(document), Some(content), headers) = read?? else {
                     let message = "a match was hidden from the caller during the export; retry";
                     return Err(ApiError::new(ErrorCode::Unavailable, message));
                 };
                 let copies = groups.get(&document.id);
-                let paths = row_index.and_then(|index| load_file.add_row(index, &document, copies));
+                let paths = row_index
+                    .and_then(|index| load_file.add_row(index, &document, headers, copies));
                 if document.kind == BodyKind::Empty {
                     continue;
                 }
@@ -262,7 +269,7 @@ pub(crate) async fn export_by_query(
         }
         let mut manifest = Manifest::new(body.deduplicate.then_some(groups));
         while let Some(read) = reads.next().await {
-            let (row_index, id, document, content) = read??;
+            let (row_index, id, document, content, _) = read??;
             let path = row_index.and_then(|index| manifest.add_row(index, &id, document.as_ref()));
             if let Some((document, content)) = document.zip(content) {
                 archive.write_or_discard(path, document.date, content).await?;

@@ -6,7 +6,7 @@ A model tester found this.
 
 **Cause.** `Item::extract_headers` adds the recipient table, and the display lists as alternatives. `LoadFile::add_row` prints both.
 
-**Fix.** A cell omits a repeated address, and a name that only repeats that of an address. That also holds for stored items, which a change of the parser
-would not. A recipient that has an Exchange name in the table and an SMTP address in the transport headers still has both, because they may be two people.
+**Fix.** The load file has [the item's own headers](load-file-misstates-headers.md). Where it falls back to the search fields, a cell omits a repeated address,
+and a name that only repeats that of an address.
 
 **Test.** `test_load_file_has_each_recipient_once` in `tests/known_bugs/test_outlook_items.py`.
