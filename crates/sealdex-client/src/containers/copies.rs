@@ -18,8 +18,10 @@ use sealdex_text::DuplicateKey;
 use sealdex_text::query::Query;
 
 use super::access::build_request;
+use super::plan::MAX_READ_MEMBERS;
+use super::queries::build_member_query;
 use crate::file_entry::digest_member_path;
-use crate::record::relation::{IS_MEMBER, MEMBER_SEPARATOR};
+use crate::record::relation::{IS_CONTAINER, IS_MEMBER, MEMBER_SEPARATOR};
 use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
 
 /// Other members can have the words of the name, but only copies have the hash in that of a message.
@@ -27,6 +29,29 @@ const MAX_CANDIDATES: usize = 16;
 const MAX_NAME_WORDS: usize = 16;
 
 impl Client {
+    /// Returns a label that `is_selected` and that a member of the container `id` has. Reads nothing
+    /// if `id` is no container.
+    pub async fn find_member_label(
+        &self,
+        id: &str,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Result<Option<String>> {
+        let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
+        if !self.0.holds.load_table(&self.0.cluster)?.requires_guards()
+            || self.read_marked_records(&[hash], &[IS_CONTAINER]).await?.is_empty()
+        {
+            return Ok(None);
+        }
+        for ids in self.list_matching_ids(build_member_query(id)).await?.chunks(MAX_READ_MEMBERS) {
+            let mut labels =
+                self.get_documents(ids).await?.into_iter().flat_map(|next| next.keywords);
+            if let Some(label) = labels.find(|label| is_selected(label)) {
+                return Ok(Some(label));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns those of the documents `ids` that have one of `message_keys`, and no inherited wall.
     pub async fn list_equal_messages(
         &self,

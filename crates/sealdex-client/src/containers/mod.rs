@@ -36,6 +36,7 @@ mod replacement;
 mod request;
 mod split;
 mod steps;
+mod visibility;
 
 pub use access::{ContentAccess, DocumentRole};
 pub(crate) use deletions::MemberDeletions;

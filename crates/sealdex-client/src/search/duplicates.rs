@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use sealdex_api::{CUSTODIAN_FIELD, DuplicateGroup};
 use sealdex_protocol::RunId;
@@ -39,11 +39,11 @@ pub struct Duplicates {
     groups: Vec<Vec<(String, Candidate)>>,
 }
 
-/// Returns the ID of the message if `id` has the form of an attachment's, and otherwise `id`. Tables
-/// have no roles, and a wrong guess only changes which copy stands for the others.
-fn find_family_id(id: &str) -> &str {
+/// Returns the ID of the message if `id` is that of an attachment. Tables have no roles, but only a
+/// message is a member whose ID starts those of others. `prefixes` has such starts.
+fn find_family_id<'a>(id: &'a str, prefixes: &HashSet<String>) -> &'a str {
     let family_id = FamilyRole::Attachment.get_family_id(id);
-    if family_id.contains(MEMBER_SEPARATOR) { family_id } else { id }
+    if family_id.contains(MEMBER_SEPARATOR) && !prefixes.contains(id) { family_id } else { id }
 }
 
 impl Duplicates {
@@ -58,16 +58,20 @@ impl Duplicates {
         };
         let groups = groups.map(|group| group.iter().map(add_id).sorted_unstable().collect());
         let mut groups: Vec<Vec<_>> = groups.collect();
-        let family_ids = groups.iter().flatten().map(|(id, _)| find_family_id(id));
+        let prefixes =
+            groups.iter().flatten().filter_map(|(id, _)| id.rsplit_once(MEMBER_SEPARATOR));
+        let prefixes = HashSet::from_iter(prefixes.map(|(prefix, _)| prefix.to_owned()));
+        let family_ids = groups.iter().flatten().map(|(id, _)| find_family_id(id, &prefixes));
         let mut family_sizes = HashMap::from_iter(family_ids.map(|id| (id.to_owned(), 0_u32)));
         for &(_, candidate) in keyed.iter().filter(|_| !groups.is_empty()) {
             let id = matches.get_id(candidate);
-            let size = family_sizes.get_mut(find_family_id(&String::from_utf8_lossy(&id)));
+            let size =
+                family_sizes.get_mut(find_family_id(&String::from_utf8_lossy(&id), &prefixes));
             size.into_iter().for_each(|size| *size += 1);
         }
         // So a message and its attachments come from one copy, if any has all that match.
         for group in &mut groups {
-            let family_ids = group.iter().map(|(id, _)| find_family_id(id));
+            let family_ids = group.iter().map(|(id, _)| find_family_id(id, &prefixes));
             let ranks = family_ids.map(|id| (Reverse(family_sizes[id]), id));
             let first_index = ranks.position_min().expect("a group has two documents");
             group[..=first_index].rotate_right(1);

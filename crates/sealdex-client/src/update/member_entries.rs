@@ -243,3 +243,36 @@ fn hash_own(member: &Record, is_selected: impl Fn(&str) -> bool) -> BTreeSet<u64
     });
     BTreeSet::from_iter(hash_labels(labels))
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::record::relation::Relation;
+    use crate::tests::start_cluster;
+    use crate::{Body, Document};
+
+    #[tokio::test]
+    async fn equal_members_write_their_labels_into_different_entries() {
+        let encode_member = |key: &str, keywords: Vec<String>| {
+            let mut body =
+                Body::from_extracted_file(key.into(), Bytes::from("equal"), Default::default());
+            let role = Role::Member { suffix_bytes: key.len() as u32 + 2, is_unread: false };
+            body.set_relation(Relation { role, ..Relation::default() });
+            Record::encode(&Document { id: format!("a.zip!/{key}"), keywords, body }).unwrap()
+        };
+        let (_servers, client) = start_cluster(1).await;
+        let view = client.load_rows().await.unwrap();
+        for (spreads_own_labels, row_count) in [(false, 1), (true, 3)] {
+            let mut entries = MemberEntryWriter::new(&view, spreads_own_labels);
+            for key in ["a", "b", "c"] {
+                entries.add_copied_member(
+                    &encode_member(key, vec![format!("tag:{key}")]),
+                    &Default::default(),
+                );
+            }
+            assert_eq!(entries.into_rows().len(), row_count);
+        }
+    }
+}

@@ -9,8 +9,8 @@ use sealdex_text::normalize_keyword;
 
 use super::members::convert_interruption;
 use crate::admission::{RequestClass, UserShare};
-use crate::context::RequestContext;
-use crate::drives::MemberEvidence;
+use crate::context::{GatewayState, RequestContext};
+use crate::drives::{MemberEvidence, ProtectedLabels};
 use crate::error::ApiError;
 
 /// Adds the protected labels of the messages that equal the file `name` at `path` to `keywords`. Fails
@@ -23,6 +23,11 @@ pub(crate) async fn apply_copy_rules(
     entry: &PutEntry,
 ) -> Result<(), ApiError> {
     let state = &*context.state;
+    // A restricted caller can replace no container with a hidden member, and must not learn its labels.
+    let is_empty = path.metadata().is_ok_and(|metadata| metadata.len() == 0);
+    if !is_empty && !entry.allows_missing_labels && context.caller.restriction.is_empty() {
+        check_member_labels(state, id, keywords).await?;
+    }
     let (options, file) = (state.extract_options.clone(), (path.to_owned(), name.to_owned()));
     let inspect = move || inspect_file(&file.0, &file.1, &options);
     let inspection = user.run_in_slot(RequestClass::Extraction, inspect).await?;
@@ -57,4 +62,28 @@ pub(crate) async fn apply_copy_rules(
         "{name:?}, another version of it or an attachment equals {kind}; add the file with \
          `--expand-attachments`, or {alternative}"
     )))
+}
+
+/// Fails if a file with `keywords` would replace the container `id`, and lack a protected label of one
+/// of its members, whose text it may have.
+async fn check_member_labels(
+    state: &GatewayState,
+    id: &str,
+    keywords: &[String],
+) -> Result<(), ApiError> {
+    let entries = state.access.directory.list_replica_entries()?;
+    let protected = ProtectedLabels::new(&entries, &state.client.get_hold_query()?);
+    let is_missing = |label: &str| {
+        protected.contains_label(label)
+            && keywords.iter().all(|own| normalize_keyword(own) != label)
+    };
+    if protected.is_empty() {
+        return Ok(());
+    }
+    state.client.find_member_label(id, is_missing).await?.map_or(Ok(()), |label| {
+        Err(ApiError::invalid_input(format!(
+            "the file would replace the container {id:?}, and lack the walled or held label {label:?} of \
+             a member; add it with that label or `--allow-missing-labels`"
+        )))
+    })
 }

@@ -198,7 +198,7 @@ impl EntryReader {
         &self,
         document: &StoredDocument,
     ) -> Result<Option<EntryDocument>, ApiError> {
-        if !self.restriction.allows_document(document)? {
+        if !self.client.is_document_visible(document, &self.restriction).await? {
             return Ok(None);
         }
         Ok(Some(EntryDocument {

@@ -9,7 +9,8 @@ use sealdex_api::{
     DirectoryLabels, get_source_directory, is_label_replaced, iter_source_directories,
 };
 use sealdex_client::{
-    Client, KeywordSet, QUARANTINE_LABEL, Restriction, SearchRequest, build_source_query,
+    Client, DocumentRole, KeywordSet, QUARANTINE_LABEL, Restriction, SearchRequest,
+    build_member_query, build_source_query,
 };
 use sealdex_text::query::Query;
 use sealdex_text::term::is_range_term;
@@ -172,21 +173,37 @@ impl LabelFinder<'_> {
                 return self.inspect_former_files(directory).await;
             };
             if let Some(document) = self.client.get_document(&id).await?
+                && let is_container = matches!(document.get_role(), DocumentRole::Container { .. })
                 && let Some(source) = document.source.filter(|path| path.starts_with(directory))
             {
-                break (document.keywords, source);
+                // A change by query labels the members of a container, and not the container.
+                let member = match is_container {
+                    true => self.find_match(build_member_query(&id), unrestricted).await?,
+                    false => None,
+                };
+                let Some(member_id) = member else { break (document.keywords, source) };
+                if let Some(member) = self.client.get_document(&member_id).await? {
+                    break (member.keywords, source);
+                }
             }
         };
         let is_common = async |query: Query| {
             let exceptions = Query::all([files.clone(), !query]);
             Ok::<_, ApiError>(self.find_match(exceptions, unrestricted).await?.is_none())
         };
+        let is_common_label = async |query: Query| {
+            let files =
+                self.client.include_members(Query::all([files.clone(), !query.clone()])).await?;
+            Ok::<_, ApiError>(
+                self.find_match(Query::all([files, !query]), unrestricted).await?.is_none(),
+            )
+        };
         let mut common_labels = Vec::new();
         for label in labels {
             if !self.protected.contains_label(&label) {
                 continue;
             }
-            if is_common(Query::from_term(&*label)).await? {
+            if is_common_label(Query::from_term(&*label)).await? {
                 common_labels.push(label);
                 continue;
             }
@@ -197,7 +214,7 @@ impl LabelFinder<'_> {
                 if self.protected.0.terms.contains(&meaning)
                     && !is_range_term(&meaning)
                     && !common_labels.iter().any(is_listed)
-                    && is_common(Query::any(spellings)).await?
+                    && is_common_label(Query::any(spellings)).await?
                 {
                     common_labels.push(meaning);
                 }
@@ -214,6 +231,7 @@ impl LabelFinder<'_> {
             stored.subdirectory_labels =
                 Some(self.rules.list_labels(get_source_directory(&source))?);
         }
+        let files = self.client.exclude_hidden_containers(files, &self.restriction).await?;
         stored.is_hidden = self.find_match(files, &self.restriction).await?.is_none();
         Ok(Some(stored))
     }

@@ -7,3 +7,4 @@ mod mailboxes;
 pub(crate) mod manifest;
 pub(crate) mod message_headers;
 pub(crate) mod scan;
+pub(crate) mod withheld;

@@ -29,6 +29,7 @@ use crate::export::load_file::{LoadFile, build_sort_key};
 use crate::export::manifest::Manifest;
 use crate::export::message_headers::read_content_and_headers;
 use crate::export::scan::{ContentStream, start_content_read, start_text_read};
+use crate::export::withheld::check_withheld_labels;
 use crate::limits::MEMORY_PER_QUERY_REQUEST;
 use crate::readable_text::{TextPurpose, estimate_read_memory, read_readable_text};
 use crate::request::read_json;
@@ -138,6 +139,7 @@ async fn list_versions(
     let conditions = SearchBody { query, labels, ..SearchBody::default() };
     let mut search = prepare_selection(context, conditions).await?;
     context.state.client.pin_versions(&mut search).await?;
+    let (own_matches, mut unselected_ids) = (search.clone(), HashSet::new());
     select_idle_matches(context, &mut search, body.include_family).await?;
     let (mut versions, mut memory_bytes) =
         (Vec::new(), MEMORY_PER_QUERY_REQUEST.max(context.get_permit().get_reserved_bytes()));
@@ -147,6 +149,7 @@ async fn list_versions(
         tokio::task::consume_budget().await;
         let id = version.get_id()?;
         if missing_ids.as_mut().is_some_and(|ids| !ids.remove(&id)) {
+            unselected_ids.extend(body.deduplicate.then_some(id));
             continue;
         }
         memory_bytes += memory_factor * (MEMORY_PER_DOCUMENT + 3 * id.len());
@@ -157,6 +160,9 @@ async fn list_versions(
         let message = format!("no match of the query has the ID {id:?}");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
+    let ids = (&versions.iter().map(|(id, _)| id.as_str()).collect(), &unselected_ids);
+    Box::pin(check_withheld_labels(&context.state.client, &own_matches, ids, body.deduplicate))
+        .await?;
     versions.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
     if body.concordance.is_some() {
         versions.sort_by_cached_key(|(id, _)| build_sort_key(id));

@@ -161,8 +161,11 @@ async fn find_permitted_document(
     let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
     let restriction = context.caller.restriction.clone();
-    match context.state.client.get_document(&id).await? {
-        Some(document) if restriction.allows_document(&document)? => Ok(document),
+    let client = &context.state.client;
+    match client.get_document(&id).await? {
+        Some(document) if client.is_document_visible(&document, &restriction).await? => {
+            Ok(document)
+        }
         _ => Err(Error::NotFound { id }.into()),
     }
 }

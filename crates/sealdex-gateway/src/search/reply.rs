@@ -51,7 +51,7 @@ pub(crate) async fn prepare_search(
     let caller = context.caller.clone();
     let text_bytes = body.query.as_ref().map_or(0, String::len);
     let hit_options = HitOptions::new(&body)?;
-    let mut source = resolve_source(&context.state.client, &body).await?;
+    let mut source = resolve_source(&context.state.client, &body, &context.caller).await?;
     if let Some(id) = &body.family_id {
         let family = Box::pin(resolve_family(context, id)).await?;
         source = Some(Query::all(source.into_iter().chain(family)));

@@ -25,6 +25,7 @@ pub(crate) fn complete_directory(directory: &str) -> String {
 pub(crate) async fn resolve_source(
     client: &Client,
     body: &SearchBody,
+    caller: &Caller,
 ) -> Result<Option<Query>, ApiError> {
     let SearchBody {
         source: Some(directory),
@@ -42,7 +43,9 @@ pub(crate) async fn resolve_source(
     };
     let files = build_source_query(&complete_directory(directory));
     Ok(Some(match (query, keywords, labels, any_of, exclude, container_id, family_id) {
-        (None, None, None, None, None, None, None) => files,
+        (None, None, None, None, None, None, None) => {
+            Box::pin(client.exclude_hidden_containers(files, &caller.restriction)).await?
+        }
         _ => Box::pin(client.include_members(files)).await?,
     }))
 }

@@ -181,3 +181,38 @@ async fn search_with_families_is_saved_only_after_the_upgrade_is_finalized() {
     save_search(true).expect_error(400, "upgrade finalize").await;
     assert_eq!(save_search(false).expect_json().await["include_family"], Value::Null);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_refuses_a_copy_and_an_unverified_holder_of_a_withheld_label() {
+    let (_system, api) = start_single_server().await;
+    for name in ["a.txt", "b.txt"] {
+        api.upload_file(name, b"advice", &format!("custodian:{name}")).expect_json().await;
+    }
+    api.change_labels("a.txt", &["tag:privileged"], &[]).expect_json().await;
+    let export = |query: &str, deduplicate: bool| {
+        let body = json!({"query": query, "deduplicate": deduplicate});
+        api.request("POST /v1/export-by-query").json(&body)
+    };
+    export("advice NOT tag:privileged", true).expect_error(400, "matches its copy").await;
+    export("advice NOT tag:privileged", false).expect_bytes().await;
+    export("advice NOT custodian:a.txt", true).expect_bytes().await;
+    api.change_labels("b.txt", &["unverified tag:privileged"], &[]).expect_json().await;
+    export("advice NOT tag:privileged", false).expect_error(400, "unverified LABEL").await;
+    api.change_labels("b.txt", &["tag:privileged"], &[]).expect_json().await;
+    export("* NOT tag:privileged", true).expect_bytes().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn container_is_hidden_if_all_its_members_are() {
+    let (_system, api) = start_single_server().await;
+    for name in ["falcon.mbox", "open.mbox"] {
+        let file = Part::text(build_mailbox()).file_name(name);
+        let form = Form::new().part("file", file).text("source", format!("host:/d/{name}"));
+        api.request(&format!("PUT /v1/documents/{name}")).multipart(form).expect_json().await;
+    }
+    let walled = api.create_key(json!({"name": "w", "scope": "read", "deny": ["falcon"]})).await;
+    walled.request_document("GET", "falcon.mbox", "").expect_error(404, "falcon.mbox").await;
+    walled.get_metadata("open.mbox").await;
+    let listing = walled.request("POST /v1/search").json(&json!({"source": "host:/d/"}));
+    assert_eq!(listing.expect_json().await["ids"], json!(["open.mbox"]));
+}

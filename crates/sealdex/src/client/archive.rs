@@ -5,9 +5,10 @@ use std::io::{BufReader, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use reqwest::Method;
 use sealdex_api::{ExportByQueryBody, LOAD_FILE_NAME, MANIFEST_FILE_NAME};
 use sealdex_disk::sync_path;
-use serde_json::json;
+use serde_json::{Value, json};
 use walkdir::WalkDir;
 use zip::ZipArchive;
 
@@ -20,6 +21,26 @@ use super::staging::StagingDirectory;
 
 /// Writes the matches of `body` to `destination`: a ZIP file, `-`, or else a new directory.
 pub(super) async fn export_matches(
+    gateway: &GatewayClient,
+    body: ExportByQueryBody,
+    destination: &Path,
+) -> Result<()> {
+    let query = format!("({}) AND has:warning", body.query);
+    write_matches(gateway, body, destination).await?;
+    // Nothing in a production shows that an unreadable member is an empty file.
+    let search = json!({"query": query, "limit": 1});
+    let reply: Value =
+        gateway.send_json(Method::POST, "/v1/search", &search).await.unwrap_or_default();
+    if let Some(count) = reply["count"].as_u64().filter(|&count| count > 0) {
+        eprintln!(
+            "warning: the native or the text may be empty or incomplete for {}; the query {query:?} lists them",
+            format_count(count, "document")
+        );
+    }
+    Ok(())
+}
+
+async fn write_matches(
     gateway: &GatewayClient,
     body: ExportByQueryBody,
     destination: &Path,

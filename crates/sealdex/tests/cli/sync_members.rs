@@ -1,5 +1,6 @@
 //! The deletion and the walled labels of a member follow it into other files of a drive.
 
+mod copy_model;
 mod message_copies;
 mod replacements;
 

@@ -66,6 +66,39 @@ fn released_cluster_keeps_its_version_and_its_data_until_and_after_finalization(
 }
 
 #[test]
+fn released_members_keep_their_ids_and_protect_their_copies() {
+    let mut fixture = Fixture::unpack(Release::Fifth);
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    let search = |query| {
+        let output = fixture.run_command(&["search", "--query", query]);
+        std::collections::BTreeSet::from_iter(output.lines().map(String::from))
+    };
+    let queries = ["kind:family", "tag:privileged", "affidavit", "subpoena"];
+    let released = queries.map(search);
+    crate::process::wait_until("the upgrade is finalized", || {
+        fixture.build_command(&["upgrade", "finalize"]).output().unwrap().status.success()
+    });
+    for name in ["families/expanded.mbox", "pruned.mbox"] {
+        fs::write(fixture.get_path(name), fixture.read_file(name) + "\n\n").unwrap();
+        fixture.run_command(&["add", name, "--replace", "--keep-labels"]);
+    }
+    assert_eq!(queries.map(search), released);
+
+    // Only the adoption has given the released message an entry under its duplicate key.
+    fixture.run_command(&[
+        "label",
+        "--query=kind:family surety",
+        "--include-family",
+        "--add=tag:privileged",
+    ]);
+    let delivery = format!("Received: by b.example\n{}", fixture.read_file("families/single.eml"));
+    fs::write(fixture.get_path("copy.eml"), delivery).unwrap();
+    fixture.run_command(&["add", "copy.eml"]);
+    assert!(search("tag:privileged").contains("copy.eml"));
+}
+
+#[test]
 fn cluster_of_a_release_without_versions_needs_no_finalization() {
     let mut fixture = Fixture::unpack(Release::Fourth);
     fixture.start_processes();

@@ -99,3 +99,16 @@ fn members_of_a_damaged_nested_archive_stay() {
         assert_eq!(search_unwalled_ids(&cluster, "*"), [""; 0]);
     }
 }
+
+#[test]
+fn labels_of_members_are_required_of_a_plain_version_and_of_a_new_sibling() {
+    let cluster = store_file("d/a.zip", build_zip(&[("a.txt", b"walled")]));
+    run_commands(&cluster, &[LABEL]);
+    cluster.write_file("d/b.txt", "walled sibling");
+    cluster.run_command(SYNC).assert_failure(&["b.txt", "team:hr"]);
+    cluster.write_file("e/a.mbox", build_mailbox(&[&build_message("m", "walled", "")]));
+    run_commands(&cluster, &["add e --public", LABEL]);
+    cluster.write_file("e/a.mbox", "walled text");
+    cluster.run_command("add e --sync").assert_failure(&["a.mbox", "team:hr"]);
+    assert_eq!(search_unwalled_ids(&cluster, "walled"), [""; 0]);
+}
