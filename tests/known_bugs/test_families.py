@@ -1,11 +1,12 @@
 """Messages whose attachments are documents."""
 
+import json
 import zipfile
 from email.message import EmailMessage
 from pathlib import Path
 
 import pytest
-from harness import check_behavior, write_file
+from harness import check_behavior, known_bug, write_file
 
 SEPARATOR = b"From a Tue Mar  4 10:00:00 2031\n"
 
@@ -200,3 +201,25 @@ def test_duplicates_keep_one_family_if_one_id_starts_with_the_other(cluster, dir
     assert len(cluster.search_ids("*")) == 4
     message_id, attachment_id = sorted(cluster.search_ids({"query": "*", "deduplicate": True}))
     check_behavior(attachment_id == f"{message_id}!/prices.txt", (message_id, attachment_id))
+
+
+@known_bug("rewritten-message-is-not-a-duplicate")
+def test_message_with_another_boundary_is_a_copy(cluster, directory):
+    for boundary in ["one", "two"]:
+        headers = [("Message-ID", "<1@a.example>")]
+        message = build_message("ann@a.example", "cover", [("a.txt", "rebate")], headers)
+        message.set_boundary(boundary)
+        add_mailbox(cluster, directory / f"{boundary}.mbox", [message])
+    ids = cluster.search_ids({"query": "rebate", "deduplicate": True})
+    check_behavior(len(ids) == 1, ids)
+
+
+@known_bug("attached-message-has-outer-date")
+def test_attached_message_keeps_its_own_date(cluster, directory):
+    advice = build_message("eve@e.example", "falcon", headers=[("Date", "1 Mar 2030 10:00 +0000")])
+    headers = [("Date", "4 Mar 2031 10:00 +0000")]
+    cover = build_message("ann@a.example", "cover", [("fwd.eml", advice)], headers)
+    add_mailbox(cluster, directory / "a.mbox", [cover], "--expand-attachments")
+    (advice_id,) = cluster.search_ids("falcon")
+    date = json.loads(cluster.run_cli("get", "--json", advice_id))["date"]
+    check_behavior(date.startswith("2030-03-01"), date)
