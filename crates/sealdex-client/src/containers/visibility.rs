@@ -6,10 +6,15 @@ use sealdex_text::query::{Query, Term};
 
 use super::access::build_request;
 use super::queries::build_member_query;
-use crate::record::relation::{IS_CONTAINER, MEMBER_SEPARATOR, Role};
+use crate::record::relation::{IS_CONTAINER, IS_DELETED, MEMBER_SEPARATOR, Role};
 use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
 
 impl Client {
+    /// Returns `files` so that a search for it also returns the containers among them.
+    pub fn include_containers(&self, files: Query) -> Query {
+        Query::all([files, !Query::from_term(IS_DELETED)])
+    }
+
     /// Whether a caller with `restriction` may know that `document` exists.
     pub async fn is_document_visible(
         &self,

@@ -10,12 +10,13 @@ use sealdex_api::{
 };
 use sealdex_client::{
     Client, DocumentRole, KeywordSet, QUARANTINE_LABEL, Restriction, SearchRequest,
-    build_member_query, build_source_query,
+    build_member_query, build_source_query, build_unverified_label,
 };
 use sealdex_text::query::Query;
 use sealdex_text::term::is_range_term;
 use sealdex_text::{
-    LabelSelection, list_covering_terms, list_deniable_labels, remove_label_quotes,
+    LabelSelection, UNVERIFIED_PREFIX, list_covering_terms, list_deniable_labels,
+    remove_label_quotes,
 };
 
 use super::evidence::SharedEvidence;
@@ -188,7 +189,7 @@ impl LabelFinder<'_> {
             }
         };
         let is_common = async |query: Query| {
-            let exceptions = Query::all([files.clone(), !query]);
+            let exceptions = self.client.include_containers(Query::all([files.clone(), !query]));
             Ok::<_, ApiError>(self.find_match(exceptions, unrestricted).await?.is_none())
         };
         let is_common_label = async |query: Query| {
@@ -200,7 +201,8 @@ impl LabelFinder<'_> {
         };
         let mut common_labels = Vec::new();
         for label in labels {
-            if !self.protected.contains_label(&label) {
+            // An attachment says nothing about the directory of its message.
+            if !self.protected.contains_label(&label) || label.starts_with(UNVERIFIED_PREFIX) {
                 continue;
             }
             if is_common_label(Query::from_term(&*label)).await? {
@@ -211,10 +213,11 @@ impl LabelFinder<'_> {
             for meaning in list_deniable_labels(&label).into_iter().rev() {
                 let is_listed = |common: &String| list_deniable_labels(common).contains(&meaning);
                 let spellings = list_covering_terms(&meaning).into_iter().map(Query::Term);
+                let unverified = Query::from_label(&build_unverified_label(&meaning));
                 if self.protected.0.terms.contains(&meaning)
                     && !is_range_term(&meaning)
                     && !common_labels.iter().any(is_listed)
-                    && is_common_label(Query::any(spellings)).await?
+                    && is_common_label(Query::all([Query::any(spellings), !unverified])).await?
                 {
                     common_labels.push(meaning);
                 }

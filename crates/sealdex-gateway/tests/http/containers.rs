@@ -285,7 +285,7 @@ async fn backup_and_export_keep_members_with_their_labels_and_deletions() {
         assert_eq!(copy.request_document("GET", "a.mbox", "").expect_json().await["etag"], etag);
         let key = json!({"name": "r", "scope": "read", "deny": ["status:secret"]});
         let request = copy.create_key(key).await.request_document("GET", "b.zip", "/content");
-        request.expect_error(403, "has content outside").await;
+        request.expect_error(404, "no document has the ID").await;
         copy.request("DELETE /v1/documents/b.zip")
             .header("Idempotency-Key", "1")
             .expect_json()

@@ -68,7 +68,9 @@ fn released_cluster_keeps_its_version_and_its_data_until_and_after_finalization(
 #[test]
 fn released_members_keep_their_ids_and_protect_their_copies() {
     let mut fixture = Fixture::unpack(Release::Fifth);
+    let port = sealdex_transport::ReservedPort::reserve_any().unwrap();
     fixture.start_processes();
+    fixture.start_second_gateway(&port);
     fixture.wait_for_gateway();
     let search = |query| {
         let output = fixture.run_command(&["search", "--query", query]);

@@ -80,6 +80,8 @@ fn no_form_of_a_walled_or_deleted_message_is_readable() {
             copies.push((format!("{second_directory}/copy{id}.{extension}"), bytes));
         }
     }
+    // A directory whose documents are all walled would require the label of each new file.
+    ["whole/a.txt", "expanded/a.txt"].iter().for_each(|name| cluster.write_file(name, "open"));
     run_commands(&cluster, &["add whole --public", "add expanded --public --expand-attachments"]);
     run_commands(&cluster, &[super::SET_WALL, "label --query walled --add team:hr"]);
     run_commands(&cluster, &["delete --query erased --expected-count 84"]);
