@@ -201,7 +201,12 @@ pub(crate) fn digest_message_path(key: &DuplicateKey) -> PathDigest {
     digest_path(&format!("{MESSAGE_ROOT}/{}", hex::encode(key)))
 }
 
-/// Converts the digest of some bytes to and from that in such an entry, which is no evidence about
+/// Returns the path of the entries that name the bytes which were deleted under the member ID `id`.
+pub(crate) fn digest_deletion_path(id: &str) -> PathDigest {
+    digest_path(&format!("{MESSAGE_ROOT}/deleted {:016x}", hash_text(id)))
+}
+
+/// Converts the digest of some bytes to and from that in an entry that only names them, which is no evidence about
 /// them, and which a lookup of them must not return.
 pub(crate) fn invert_digest(content: ContentDigest) -> ContentDigest {
     ContentDigest(content.0.map(|byte| !byte))

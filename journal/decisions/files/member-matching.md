@@ -16,6 +16,9 @@ A member without labels of its own still takes the ID of its name, as programs e
 An edit and a renumbering can look the same: `a.txt` has new bytes, and the old ones are in `old.txt`. The new bytes then get the labels as unverified
 ones. New bytes under a deleted member's name are not stored, and an empty member says so, unless the file has the deleted bytes elsewhere.
 
+A deleted member's record has no hash. I first took any deleted bytes for its own, and the model test lost an entry that another container had deleted.
+An entry now names the bytes of each deleted ID. After a move of the container, and for earlier deletions, any deleted bytes still count.
+
 A message without its ID is compared with the replaced ones by its sender and minute. The day would restrict unrelated mail, and an edit keeps the time.
 
 ## Parsers without a new analyzer

@@ -20,8 +20,8 @@ use super::refusals::{REFUSAL_DIRECTORY, is_refusal};
 use crate::cluster::run_blocking;
 use crate::document::{BodyKind, FOLDER_PREFIX, hash_content};
 use crate::file_entry::{
-    EntryAttribute, StoredEntry, digest_message_path, encode_path_prefix, invert_digest,
-    parse_message_name,
+    EntryAttribute, StoredEntry, digest_deletion_path, digest_message_path, encode_path_prefix,
+    invert_digest, parse_message_name,
 };
 use crate::record::Record;
 use crate::record::relation::{FamilyRole, MEMBER_SEPARATOR, Role, WAS_UNREAD};
@@ -173,9 +173,25 @@ fn describe_member(
     (version, details)
 }
 
-/// Returns what the entries in `view` say about a deletion of `member`, in any container.
-fn find_deletion(view: &RowView, member: &MemberSummary) -> Deletion {
+/// Iterates over the bytes that the entries at `path` name.
+fn iter_named_contents(view: &RowView, path: &[u64]) -> impl Iterator<Item = ContentDigest> {
+    let rows = view.iter_range(encode_path_prefix(path), &[]);
+    rows.map(|row| invert_digest(StoredEntry::from_row(&row).key.content))
+}
+
+/// Returns what the entries in `view` say about a deletion of `member`. `own_contents` has the bytes of
+/// the container's deleted members. Without it, a deletion in any container counts.
+fn find_deletion(
+    view: &RowView,
+    member: &MemberSummary,
+    own_contents: Option<&HashSet<ContentDigest>>,
+) -> Deletion {
+    let own_contents = own_contents.filter(|_| parse_message_name(&member.key).is_none());
     let is_deleted = |content: ContentDigest| {
+        // Storing an equal member elsewhere can end the deletion of the bytes, but not this one.
+        if let Some(own_contents) = own_contents {
+            return own_contents.contains(&content);
+        }
         view.iter_entries(EntryAttribute::Content(content.get_prefix())).any(|entry| {
             entry.key.content == content
                 && EntryKind::from_key(&entry.key) == EntryKind::Member
@@ -183,10 +199,8 @@ fn find_deletion(view: &RowView, member: &MemberSummary) -> Deletion {
         })
     };
     let digest = |hash: &[u8; 32]| ContentDigest::from_sha256(&hex::encode(hash));
-    let forms = member.message_keys.iter().flat_map(|key| {
-        let rows = view.iter_range(encode_path_prefix(&digest_message_path(key)), &[]);
-        rows.map(|row| invert_digest(StoredEntry::from_row(&row).key.content))
-    });
+    let paths = Vec::from_iter(member.message_keys.iter().map(digest_message_path));
+    let forms = paths.iter().flat_map(|path| iter_named_contents(view, path));
     if member.content_hash == hash_content(&[]) {
         Deletion::None
     } else if is_deleted(digest(&member.content_hash)) {
@@ -255,6 +269,19 @@ impl MemberPlan {
         run_blocking(usize::MAX, move || plan.match_file(&members, view.as_ref())).await
     }
 
+    /// Returns `None` if the bytes of a deleted member are unknown, as after a move of the container.
+    fn list_deleted_contents(&self, view: &RowView) -> Option<HashSet<ContentDigest>> {
+        let mut contents = HashSet::default();
+        for (old, details) in self.stored.iter().zip(&self.details) {
+            if old.version.is_none() && !old.is_unread && parse_message_name(&old.key).is_none() {
+                let path = digest_deletion_path(&details.id);
+                let own = Vec::from_iter(iter_named_contents(view, &path));
+                contents.extend((!own.is_empty()).then_some(own)?);
+            }
+        }
+        Some(contents)
+    }
+
     fn match_file(mut self, members: &[MemberSummary], view: Option<&RowView>) -> Self {
         let key_hashes = Vec::from_iter(members.iter().map(|member| hash_member_key(&member.key)));
         let by_hash = HashMap::from_iter(key_hashes.iter().copied().zip(members));
@@ -269,9 +296,10 @@ impl MemberPlan {
                 version.path = strip_family_path(&version.path).to_owned();
             }
         }
-        let deletions = members
-            .iter()
-            .map(|next| view.map_or(Deletion::None, |view| find_deletion(view, next)));
+        let own_contents = view.and_then(|view| self.list_deleted_contents(view));
+        let deletions = members.iter().map(|next| {
+            view.map_or(Deletion::None, |view| find_deletion(view, next, own_contents.as_ref()))
+        });
         let MemberMatches { decisions, vanished, replaced } =
             match_members(&self.stored, members, &Vec::from_iter(deletions));
         self.vanished_ids.extend(vanished.into_iter().map(|index| self.details[index].id.clone()));

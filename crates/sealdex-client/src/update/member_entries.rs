@@ -13,7 +13,10 @@ use sealdex_text::UNVERIFIED_PREFIX;
 
 use super::request::Records;
 use crate::document::FOLDER_PREFIX;
-use crate::file_entry::{StoredEntry, digest_member_path, encode_path_prefix};
+use crate::file_entry::{
+    StoredEntry, digest_deletion_path, digest_member_path, encode_path_prefix, invert_digest,
+    parse_message_name,
+};
 use crate::record::Record;
 use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, MEMBER_SEPARATOR, Role};
 use crate::snapshot::{LoggedOperation, Row, RowView};
@@ -111,6 +114,7 @@ impl<'a> MemberEntryWriter<'a> {
                 let mut hashes = hash_own(old, |_| true);
                 hashes.insert(hash_deleted_id(old));
                 self.add_labels(old, 0, &hashes, true);
+                self.add_deleted_bytes(old);
             }
             (None, Some(new)) if !follow_container => self.add_copied_member(new, containers),
             (old, Some(new)) => {
@@ -146,6 +150,20 @@ impl<'a> MemberEntryWriter<'a> {
         let recorded = BTreeSet::from_iter(equal.flat_map(|(entry, _)| entry.label_hashes.clone()));
         self.add_labels(member, self.get_own_id(member), &(&own - &recorded), false);
         self.add_labels(member, CONTAINER_LABELS_ID, &(&(&all - &own) - &recorded), false);
+    }
+
+    /// Records which bytes the ID of the deleted `member` had, unless it identifies them itself.
+    fn add_deleted_bytes(&mut self, member: &Record) {
+        let id = member.get_id();
+        let Some(hash) = member.get_content_hash().filter(|_| parse_message_name(&id).is_none())
+        else {
+            return;
+        };
+        let content = invert_digest(ContentDigest::from_sha256(&hex::encode(hash)));
+        let key = EntryKey { path: digest_deletion_path(&id), content, id_hash: 0 };
+        let state = FileState { status: FileStatus::Retired, ..FileState::default() };
+        let entries = self.entries.entry(key.path.clone()).or_default();
+        entries.push((StoredEntry { key, document: None, state, label_hashes: Vec::new() }, true));
     }
 
     pub fn into_rows(self) -> Vec<Row> {

@@ -112,3 +112,13 @@ fn labels_of_members_are_required_of_a_plain_version_and_of_a_new_sibling() {
     cluster.run_command("add e --sync").assert_failure(&["a.mbox", "team:hr"]);
     assert_eq!(search_unwalled_ids(&cluster, "walled"), [""; 0]);
 }
+
+#[test]
+fn deleted_member_is_not_mistaken_for_one_of_another_container() {
+    let cluster = store_file("d/a.zip", build_zip(&[("a.txt", b"erased"), ("b.txt", b"plain")]));
+    cluster.write_file("e.zip", build_zip(&[("c.txt", b"foreign")]));
+    run_commands(&cluster, &["add e.zip", "delete e.zip", DELETE]);
+    cluster.write_file("d/a.zip", build_zip(&[("c.txt", b"foreign"), ("d.txt", b"erased")]));
+    run_commands(&cluster, &["add d/a.zip --replace --keep-labels"]);
+    assert_eq!(cluster.search_ids("*"), ["d/a.zip!/c.txt"]);
+}
