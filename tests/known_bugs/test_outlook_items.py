@@ -179,6 +179,7 @@ def test_delivery_time_replaces_an_unset_submit_time(cluster, add_file):
 def test_message_in_ansi_strings_inherits_a_wall(cluster, add_file, walled_key):
     message = build_message("Falcon", SECRET.decode())
     add_file("ann/mail.pst", build_pst(message))
+    add_file("ann/menu.txt", b"lunch")
     cluster.run_cli("label", "--query=forty", "--add=client:acme")
     add_file("bob/mail.pst", build_pst(message | {CREATION_TIME: 1_700_000_005}))
     assert not cluster.search_ids("forty", api_key=walled_key)

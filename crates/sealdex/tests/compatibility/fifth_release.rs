@@ -83,17 +83,12 @@ fn released_members_keep_their_ids_and_protect_their_copies() {
     });
     for name in ["families/expanded.mbox", "pruned.mbox"] {
         fs::write(fixture.get_path(name), fixture.read_file(name) + "\n\n").unwrap();
-        fixture.run_command(&["add", name, "--replace", "--keep-labels"]);
+        fixture.run_command(&["add", name, "--replace", "--keep-labels", "--allow-missing-labels"]);
     }
     assert_eq!(queries.map(search), released);
 
     // Only the adoption has given the released message an entry under its duplicate key.
-    fixture.run_command(&[
-        "label",
-        "--query=kind:family surety",
-        "--include-family",
-        "--add=tag:privileged",
-    ]);
+    fixture.run_command(&["label", "--query=surety", "--include-family", "--add=tag:privileged"]);
     let delivery = format!("Received: by b.example\n{}", fixture.read_file("families/single.eml"));
     fs::write(fixture.get_path("copy.eml"), delivery).unwrap();
     fixture.run_command(&["add", "copy.eml"]);
