@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::matter::Matter;
-use super::model::{Caller, Label, Model, View};
+use super::model::{Caller, Label, Labels, Model, View};
 use super::operation::{Operation, Reply, complete_operation};
 use super::operations::{choose_first_operation, choose_second_operation};
 use super::step::EventCounts;
@@ -105,6 +105,7 @@ pub(super) async fn run_copy_step(
     let disturbance = *disturbances.choose(generator).expect("there are disturbances");
     *counts.lock().entry(format!("{path}: {disturbance:?}")).or_default() += 1;
     let mut description = format!("{copy:?}\nin {model:?}\nwith {disturbance:?}");
+    let earlier = model.clone();
     let completion = match disturbance {
         Disturbance::Faults => complete_operation(&copy, matter, &matter.faulty_gateway).await?,
         Disturbance::Cancellation => {
@@ -136,7 +137,7 @@ pub(super) async fn run_copy_step(
         }
     };
     ensure!(completion.reply == Reply::Applied, "{description}\ngot {}", completion.message);
-    check_copy(matter, &model, &copy).await.context(description)
+    check_copy(matter, [&earlier, &model], &copy).await.context(description)
 }
 
 /// Applies a few operations one by one, so they also show that an earlier copy has left nothing pending.
@@ -183,21 +184,36 @@ async fn run_canceled_copy(matter: &Matter, copy: &Copy, delay: Duration) -> Res
     retry_until_success("a cancellation", cancel_jobs).await
 }
 
-/// Returns the state after `copy`, which was applied to `old`.
-async fn check_copy(matter: &Matter, old: &Model, copy: &Copy) -> Result<Model> {
+/// Returns the state after `copy`, which was applied to `old`. A concurrent change led from `earlier` to that.
+async fn check_copy(matter: &Matter, [earlier, old]: [&Model; 2], copy: &Copy) -> Result<Model> {
     let mut model = old.clone();
     copy.apply_to_model(&mut model);
     let view = matter.read_view().await?;
     adopt_container_labels(&mut model, old, &view);
+    if copy.path == RESTORE_PATH {
+        adopt_kept_walls(&mut model, &earlier.build_view(), &view, &copy.source.build_view());
+    }
     ensure!(view == model.build_view(), "the copy has left {view:?}");
     let members = matter.search_members(Caller::User).await?;
     ensure!(members == model.list_members(Caller::User), "the walled user finds {members:?}");
-    for (&index, container) in &mut model.containers {
+    for (index, container) in model.containers.clone() {
         let state = matter.get_container(index).await?.and_then(|stored| stored.container);
         ensure!(state != Some(ContainerState::Expanding), "container {index} is not expanded");
-        // An import cannot tell whether its bytes contain a member that the cluster has deleted.
-        if copy.path != RESTORE_PATH && !container.deleted.is_empty() {
-            container.has_bytes &= state == Some(ContainerState::Complete);
+        // An import cannot tell whether its bytes contain a member that the cluster has deleted, and
+        // withholds them. The model has no such state.
+        if copy.path != RESTORE_PATH
+            && container.has_bytes
+            && !container.deleted.is_empty()
+            && matter.download_container(Caller::Admin, index).await?.is_none()
+        {
+            let (gateway, id) = (&matter.healthy_gateway, matter.format_container_id(index));
+            let delete = || async {
+                Ok(send_request(matter.build_document_request(gateway, Method::DELETE, &id))
+                    .await?)
+            };
+            retry_until_success("a deletion", delete).await?;
+            model.containers.remove(&index);
+            continue;
         }
         let has_further_members = container.members.keys().any(|own| !container.file.contains(own));
         for caller in [Caller::Admin, Caller::User] {
@@ -222,6 +238,26 @@ fn adopt_container_labels(model: &mut Model, old: &Model, view: &View) {
             && !stored.members.contains_key(&message)
         {
             expected.extend(actual.intersection(&stored.labels));
+        }
+    }
+}
+
+/// Lets each of the `restored` documents keep the walled label that it had when the restore began,
+/// even if a concurrent change has deleted it or that label.
+fn adopt_kept_walls(model: &mut Model, earlier: &View, actual: &View, restored: &View) {
+    let has_wall =
+        |labels: Option<&Labels>| labels.is_some_and(|labels| labels.contains(&Label::Wall));
+    for (index, container) in &mut model.containers {
+        let is_kept = |view: &View| has_wall(view.containers.get(index));
+        if restored.containers.contains_key(index) && is_kept(earlier) && is_kept(actual) {
+            container.labels.insert(Label::Wall);
+        }
+        for (&message, labels) in &mut container.members {
+            let key = (*index, message);
+            let is_kept = |view: &View| has_wall(view.members.get(&key));
+            if restored.members.contains_key(&key) && is_kept(earlier) && is_kept(actual) {
+                labels.insert(Label::Wall);
+            }
         }
     }
 }
