@@ -29,7 +29,7 @@ I built the third, fourth and fifth, and rejected the others by reasoning.
 | A mailbox that is moved over one with common messages replaces that one | The labels of the moved one's messages are lost. Either choice loses some, so the file fails |
 | Every pair without an equal birth time counts as a vanished file | On a volume without birth times, moving the last file out of a directory would need `--expected-count`. A pair with an equal modification time counts for neither side |
 | No document of a lost directory is replaced | Without `--delete`, vanished documents accumulate, and the save of a directory's last file would fail every time. The loss must be new, or the entry marked with it |
-| A failed file records all the labels of its plan | A refused swap recorded the other file's wall. A file with the bytes of a stored one needs no record |
+| A failed file records all the labels of its plan | A refused swap recorded the other file's wall. Recording nothing for a moved file lost its wall at its next edit, so it records the labels of its own document |
 | A failure record is evidence by its birth time anywhere | Two files of one clock tick took each other's labels when one was added alone. It counts so only within the listing |
 | Another pass after an accepted `--expected-count` | The first pass has already reported the failure. The count is known before the plan, so it is compared there |
 

@@ -191,6 +191,19 @@ fn failed_file_keeps_its_evidence_for_later_runs() {
 }
 
 #[test]
+fn walled_file_whose_move_has_failed_needs_its_label_after_an_edit() {
+    let cluster = start_with_files(&["d/hr/a", "d/open/a"]);
+    run_commands(&cluster, &["add d --public", SET_WALL, "label d/hr/a --add team:hr"]);
+    // The swap gives both new birth times, and the public one fails in the walled directory.
+    save_file(&cluster, "d/hr/a", "lease d/open/a");
+    save_file(&cluster, "d/open/a", "lease d/hr/a");
+    cluster.run_command(SYNC).assert_failure(&["failed: d/open/a"]);
+    cluster.write_file("d/open/a", "secret amendment");
+    cluster.run_command(SYNC).assert_failure(&["failed: d/open/a"]);
+    assert!(cluster.search_ids("secret").is_empty());
+}
+
+#[test]
 fn interrupted_rename_of_a_directory_keeps_the_labels_of_its_edited_files() {
     let paths = Vec::from_iter((0..300).map(|index| format!("d/old/{index}")));
     let cluster = start_with_files(&Vec::from_iter(paths.iter().map(String::as_str)));

@@ -125,19 +125,25 @@ impl<'a> Planner<'a, '_> {
         let ActionChooser { relations, protected_labels, .. } = self.chooser;
         let file = &relations.evidence.files[index].file;
         let origin = relations.matching.origins[index].get_entry();
-        let has_origin = origin
-            .is_some_and(|origin| relations.evidence.entries[origin].key.content == file.content);
+        let origin = origin.map(|origin| &relations.evidence.entries[origin]);
+        let origin = origin.filter(|entry| entry.key.content == file.content);
         let mut path_entries = relations.evidence.iter_path_entries(file).map(|(_, entry)| entry);
         let recorded =
             path_entries.find(|entry| entry.key.id_hash == 0 && entry.key.content == file.content);
         let (status, mut label_hashes) = match action {
             _ if self.is_restricted || !Invariant::FailureRecords.is_enforced() => return None,
             Action::Refuse { label_hashes, .. } => (FileStatus::Present, label_hashes.clone()),
-            // The entry of its bytes stays, and is better evidence than the labels of a refused move.
-            _ if has_origin => return None,
             // A tombstone must not be retired.
             _ if recorded.is_some_and(KnownEntry::is_tombstone) => return None,
-            _ => (FileStatus::Retired, choice.list_recorded_hashes(protected_labels)?),
+            // A refused move would have added the labels of another file.
+            _ => match origin {
+                Some(entry) if entry.is_tombstone() => {
+                    (FileStatus::Present, entry.label_hashes.clone())
+                }
+                Some(entry) if entry.protected_labels.is_empty() => return None,
+                Some(entry) => (FileStatus::Retired, entry.label_hashes.clone()),
+                None => (FileStatus::Retired, choice.list_recorded_hashes(protected_labels)?),
+            },
         };
         label_hashes.extend(recorded.iter().flat_map(|entry| &entry.label_hashes));
         let label_hashes = Vec::from_iter(BTreeSet::from_iter(label_hashes));
