@@ -101,6 +101,7 @@ impl<'a> Planner<'a, '_> {
         let (prerequisites, blocked) = self.resolve_ids(&actions);
         let mut records = self.list_copy_permissions();
         records.extend(self.list_former_versions(&actions));
+        records.extend(self.list_unmounted_entries(&actions));
         let renamed = index_renames(&relations.matching.renames);
         let plans =
             actions.into_iter().zip(choices).enumerate().map(|(index, (action, choice))| {
@@ -381,6 +382,23 @@ impl<'a> Planner<'a, '_> {
             .into_values()
             .map(|entry| retire_labels(entry, digest_path(FORMER_VERSIONS_SOURCE)))
             .collect()
+    }
+
+    /// Marks the documents that a lost directory keeps from being replaced, so that later runs keep them too.
+    fn list_unmounted_entries(&self, actions: &[Action]) -> Vec<EntryOperation> {
+        let evidence = self.chooser.relations.evidence;
+        let failed = actions.iter().zip(&evidence.files).filter(|(action, _)| action.is_failure());
+        let entries = failed.filter_map(|(_, changed)| Some(&evidence.entries[changed.own_entry?]));
+        let unmounted = entries.filter(|entry| {
+            entry.has_left()
+                && is_file_expected(&entry.state)
+                && self.lost_directories.find_protecting_directory(entry).is_some()
+        });
+        let mark_entry = |entry: &KnownEntry| EntryOperation::Record {
+            key: entry.key.clone(),
+            state: FileState { status: FileStatus::Gone, ..entry.state },
+        };
+        unmounted.map(mark_entry).collect()
     }
 
     /// For `--allow-copies`, marks the tombstones with the files' bytes.

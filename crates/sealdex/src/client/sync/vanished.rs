@@ -64,14 +64,6 @@ impl VanishedFiles {
         for (index, entry) in relations.evidence.entries.iter().enumerate() {
             let is_overwritten_tombstone =
                 entry.presence == Presence::Overwritten && entry.is_tombstone();
-            // Later runs must know that this document's file has vanished with its directory.
-            if entry.presence == Presence::Overwritten
-                && entry.document.is_some()
-                && is_file_expected(&entry.state)
-                && lost_directories.find_protecting_directory(entry).is_some()
-            {
-                vanished.records.push(record_absence(entry));
-            }
             let is_missing = differences.missing_keys.contains(&entry.key)
                 && entry.presence == Presence::Missing
                 && !is_file(&entry.path);
@@ -86,7 +78,8 @@ impl VanishedFiles {
             let may_be_unmounted =
                 entry.document.is_none() && lost_directories.find_directory(&entry.path).is_some();
             if obstacle.is_none() && is_file_expected(&entry.state) && !may_be_unmounted {
-                vanished.records.push(record_absence(entry));
+                let state = FileState { status: FileStatus::Gone, ..entry.state };
+                vanished.records.push(EntryOperation::Record { key: entry.key.clone(), state });
             }
             if let Some(document) = find_deletable_document(entry, differences) {
                 let is_confirmed = entry.state.status == FileStatus::Gone;
@@ -154,11 +147,6 @@ impl VanishedFiles {
         }
         count_check
     }
-}
-
-fn record_absence(entry: &KnownEntry) -> EntryOperation {
-    let state = FileState { status: FileStatus::Gone, ..entry.state };
-    EntryOperation::Record { key: entry.key.clone(), state }
 }
 
 fn find_deletable_document<'a>(
