@@ -28,3 +28,13 @@ def test_file_that_leaves_the_given_directory_keeps_its_label(cluster, drive):
     for path in (drive / "open", drive):
         cluster.try_cli("add", path, "--sync")
     check_behavior(cluster.search_ids("settlement client:acme"), "the moved file lacks it")
+
+
+@known_bug("reused-path-counts-as-an-edit")
+def test_deleted_file_that_is_edited_behind_its_copy_stays_deleted(cluster, drive):
+    path = drive / "open/exhibit-1.txt"
+    cluster.run_cli("delete", path)
+    path.rename(drive / "open/draft.txt").write_text("settlement, amended")
+    write_file(path, "settlement")
+    cluster.try_cli("add", drive, "--sync")
+    check_behavior(not cluster.search_ids("settlement"), "the edited file is stored")
