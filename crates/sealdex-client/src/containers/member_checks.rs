@@ -1,10 +1,9 @@
 //! Checks what a change of a container implies for each of its members.
 
-use sealdex_protocol::limits::{MAX_BATCH_RECORD_BYTES, MAX_DOCUMENT_KEYWORDS};
+use sealdex_protocol::limits::MAX_DOCUMENT_KEYWORDS;
 use sealdex_text::query::Query;
 
 use super::queries::build_member_query;
-use crate::error::check_limit;
 use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::record::relation::IS_MEMBER;
@@ -15,10 +14,6 @@ use crate::{Client, Error, Restriction, Result};
 const FIRST_READ_COUNT: usize = 64;
 /// A record has each label among its terms and in its details, both times with its length.
 const MIN_BYTES_PER_LABEL: usize = 4;
-/// One request multiplies its labels by the members. Beyond a few for each, it may write as much as
-/// two batches could.
-const MAX_ADDED_BYTES_PER_MEMBER: usize = 1 << 10;
-const MAX_ADDED_BYTES: usize = 2 * MAX_BATCH_RECORD_BYTES;
 
 impl Client {
     /// Fails unless the caller may do to all members what replacing `old` with `new` implies.
@@ -117,9 +112,7 @@ impl Client {
         }
         let min_bytes = MIN_BYTES_PER_LABEL * MAX_DOCUMENT_KEYWORDS.saturating_sub(added_count);
         let ids = self.list_matching_ids(build_member_query(id)).await?;
-        let (field, count) = ("what the added labels take in the members' records", ids.len());
-        let max_bytes = MAX_ADDED_BYTES + MAX_ADDED_BYTES_PER_MEMBER * count;
-        check_limit(field, LabelTerms::new(change)?.added_bytes * count, max_bytes)?;
+        change.check_added_bytes(ids.len())?;
         let sizes = self.list_record_sizes(&ids).await?;
         let large = ids.into_iter().zip(sizes).filter(|&(_, bytes)| bytes as usize >= min_bytes);
         let check_limits = |old: &Record| {

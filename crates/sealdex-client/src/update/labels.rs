@@ -2,15 +2,21 @@
 
 use foldhash::HashSet;
 use itertools::Itertools;
+use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
 use sealdex_text::list_deniable_labels;
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_VARIANT_DATE;
 use serde::Serialize;
 
 use crate::document::{Body, Document, validate_keyword};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, check_limit};
 use crate::record::Record;
 use crate::record::relation::PendingChange;
+
+/// One request multiplies its labels by its documents. Beyond a few labels for each, it may write as
+/// much as two batches could.
+const MAX_ADDED_BYTES_PER_DOCUMENT: usize = 1 << 10;
+const MAX_ADDED_BYTES: usize = 2 * MAX_BATCH_RECORD_BYTES;
 
 /// Labels to add and to remove, normalized.
 #[derive(Clone, Debug, Serialize)]
@@ -78,6 +84,13 @@ impl LabelChange {
             return Err(Error::from_input("add_keywords", reason));
         }
         Ok(change)
+    }
+
+    /// Fails if one request may not apply this change to `document_count` documents.
+    pub fn check_added_bytes(&self, document_count: usize) -> Result<()> {
+        let max_bytes = MAX_ADDED_BYTES + MAX_ADDED_BYTES_PER_DOCUMENT * document_count;
+        let added_bytes = LabelTerms::new(self)?.added_bytes * document_count;
+        check_limit("the growth of all records by the added labels", added_bytes, max_bytes)
     }
 
     /// Whether this change can keep a document from matching `query`.

@@ -83,6 +83,9 @@ async fn change_matches(
     let is_deletion = matches!(change, MatchChange::Delete { .. });
     let (query, DryRunResponse { count, ids, .. }) =
         select_documents(context, selection, is_deletion).await?;
+    if let MatchChange::Relabel(labels) = &change {
+        labels.check_added_bytes(ids.len())?;
+    }
     // A retry must select the same documents.
     let digest_text = &[query_text, if includes_family { "\0family" } else { "" }].concat();
     let restriction = context.caller.restriction.clone();
