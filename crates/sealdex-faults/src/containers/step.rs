@@ -14,9 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::matter::Matter;
 use super::model::{CONTAINER_COUNT, Caller, Label, Members, Model, View};
 use super::operation::{Completion, Operation, Reply, complete_operation};
-use super::operations::{
-    DeleteContainer, LabelContainer, ReleaseHold, choose_first_operation, choose_second_operation,
-};
+use super::operations::{DeleteContainer, LabelContainer, ReleaseHold, choose_operations};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// About the time in which the faulty gateway applies all batches of a change.
@@ -41,11 +39,7 @@ pub(super) async fn run_step(
     generator: &mut SmallRng,
     counts: &Mutex<EventCounts>,
 ) -> Result<Model> {
-    let mut first = choose_first_operation(model, generator);
-    let mut expected = model.clone();
-    first.apply_to_model(&mut expected);
-    let mut second =
-        choose_second_operation(if generator.random() { model } else { &expected }, generator);
+    let [mut first, mut second] = choose_operations(model, generator);
     first.prepare_request(matter).await?;
     second.prepare_request(matter).await?;
     let waits_for_effect =

@@ -45,6 +45,17 @@ pub(super) fn generate_upload(
     Some(Box::new(Upload { caller, index, file, labels }))
 }
 
+/// Also changes a label, so that the upload has a visible effect before its split.
+pub(super) fn generate_upload_of_deleted_member(
+    model: &Model,
+    _: &mut SmallRng,
+) -> Option<Box<dyn Operation>> {
+    let (&index, old) = model.containers.iter().find(|(_, old)| !old.deleted.is_empty())?;
+    let (file, mut labels) = (Messages::from_iter(0..MESSAGE_COUNT), old.labels.clone());
+    set_label(&mut labels, Label::Wall, !old.labels.contains(&Label::Wall));
+    Some(Box::new(Upload { caller: Caller::Admin, index, file, labels }))
+}
+
 impl Operation for Upload {
     fn apply_to_model(&self, model: &mut Model) -> Reply {
         let container = model.containers.entry(self.index).or_default();

@@ -1,4 +1,4 @@
-//! The operations of the test. Each file has generators, which the two tables here list with weights.
+//! The operations of the test. Each file has generators, which the tables here list.
 
 mod arguments;
 mod changes;
@@ -6,6 +6,7 @@ mod holds;
 mod members;
 mod reads;
 
+use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
@@ -43,6 +44,29 @@ const SECOND_OPERATIONS: &[(u32, Generator)] = &[
     (2, reads::generate_full_export),
     (2, reads::generate_download),
 ];
+
+/// Overlaps that need a rare state, so that a short run would miss them.
+const DIRECTED_PAIRS: &[[Generator; 2]] = &[
+    [changes::generate_move, holds::generate_hold],
+    [changes::generate_upload_of_deleted_member, holds::generate_hold],
+    [changes::generate_upload_of_deleted_member, reads::generate_download],
+];
+
+/// Returns the two operations of a step.
+pub(super) fn choose_operations(
+    model: &Model,
+    generator: &mut SmallRng,
+) -> [Box<dyn Operation>; 2] {
+    let pair = DIRECTED_PAIRS.choose(generator).filter(|_| generator.random_bool(0.5));
+    if let Some([Some(first), Some(second)]) =
+        pair.map(|pair| pair.map(|generate| generate(model, generator)))
+    {
+        return [first, second];
+    }
+    let (first, mut expected) = (choose_first_operation(model, generator), model.clone());
+    first.apply_to_model(&mut expected);
+    [first, choose_second_operation(if generator.random() { model } else { &expected }, generator)]
+}
 
 pub(super) fn choose_first_operation(
     model: &Model,
