@@ -54,6 +54,21 @@ The first version instead looked at the members afterwards. The model-based test
 A replacement that adds a held label and lacks a member ends the same way, because the label reaches that member first. Nothing is lost, so that stays.
 A move that stopped would leave a mailbox under two IDs, so the hold waits for it instead. Refusing the hold would leave all its other documents unprotected meanwhile.
 
+## Cost
+
+Release builds, 3 servers and a gateway with 4 threads, on 32 cores with a load average of 80 to 95.
+
+| Case | Result |
+|---|---|
+| Plain puts over 64 connections, in four alternating runs | 2,606 to 3,206 a second before, and 2,561 to 3,477 after. The gateway took 272 to 308 µs for each before, and 288 to 310 µs after |
+| A label for 100,000 held members, beside 800 large puts a second | 19.9 s, with 23 seals |
+| The removal of a label that their hold names, while four clients also label members | 43.0 s, with 39 seals. 24 of those clients' 1,482 requests got 503 |
+
+## The model-based test
+
+It failed within 20 s with each of these switched off: the exclusion of writes, the test for queries, that for full exports, the holds in a batch, the 409, the hold's wait for a move, the withheld bytes and the
+refusal of a download during a split. It missed the last three until it chose their overlaps directly. The guards, the lock and the limits have only their directed tests.
+
 ## Withheld bytes
 
 Comparing the number of members at each download needs no format, but shows servers a search for each download of an admin. So the record has a flag.

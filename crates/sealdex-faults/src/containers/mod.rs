@@ -4,7 +4,7 @@
 //! behind a wall. In each step it sends one operation to a slow gateway that is paused and killed, and
 //! another to a healthy one while the first is half applied. Batches have two members. Then:
 //!
-//! 1. The replies and the stored state equal those of a serial order in the [`model`]. So a refusal
+//! 1. The replies and the stored state equal those of a serial order in the `model`. So a refusal
 //!    changes nothing, and an interrupted operation ends like an uninterrupted one.
 //! 2. The walled user finds exactly the members without the wall's label, and nobody downloads bytes
 //!    that contain a deleted member.
@@ -14,7 +14,7 @@
 //!
 //! [`run_copy_test`] adds imports and restores.
 //!
-//! To add operations, implement [`Operation`](operation::Operation) in a file of [`operations`].
+//! To add operations, implement `Operation` in a file of `operations`.
 
 mod copies;
 mod matter;
