@@ -72,3 +72,4 @@ refusal of a download during a split. It missed the last three until it chose th
 ## Withheld bytes
 
 Comparing the number of members at each download needs no format, but shows servers a search for each download of an admin. So the record has a flag.
+At first nobody got such bytes. If `--sync` has only skipped the copy of a document that was deleted elsewhere, that made the original of each held message unreachable. An admin, who may store that copy anyway, now gets them.

@@ -22,12 +22,12 @@ use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 
-use super::queries::{build_member_query, select_any};
+use super::queries::{build_member_query, select_any, select_members};
 use crate::cluster::run_concurrently;
 use crate::read::TailLookup;
 use crate::record::Record;
 use crate::record::relation::{
-    FamilyRole, IS_CONTAINER, IS_UNEXPANDED, Role, build_container_term,
+    FamilyRole, IS_CONTAINER, IS_DELETED, IS_UNEXPANDED, Role, build_container_term,
 };
 use crate::{Client, Error, Restriction, Result, SearchRequest, StoredDocument};
 
@@ -83,6 +83,9 @@ pub enum ContentAccess {
     Allowed,
     /// The bytes have a deleted member, so they are deleted or withheld.
     Deleted,
+    /// No member was deleted, but the bytes have one that was never stored, such as the copy of a deleted
+    /// document. An admin may store that anyway, and so gets them.
+    Withheld,
     /// The caller may not read every member.
     Hidden,
     /// The members are being changed.
@@ -94,7 +97,7 @@ impl ContentAccess {
     pub fn into_result(self, id: &str) -> Result<()> {
         match self {
             Self::Allowed => Ok(()),
-            Self::Deleted => Err(Error::ContentDeleted { id: id.to_owned() }),
+            Self::Deleted | Self::Withheld => Err(Error::ContentDeleted { id: id.to_owned() }),
             Self::Hidden => Err(Error::HiddenMembers { id: id.to_owned() }),
             Self::Undecided => Err(Error::from_busy_container(id)),
         }
@@ -109,10 +112,12 @@ impl Client {
         restriction: &Restriction,
     ) -> Result<ContentAccess> {
         let (id, relation) = (&document.id, document.record.get_relation().unwrap_or_default());
-        if relation.role.get_deleted_content_hash().is_some()
-            || document.record.is_content_withheld()
-        {
+        if relation.role.get_deleted_content_hash().is_some() {
             return Ok(ContentAccess::Deleted);
+        } else if document.record.is_content_withheld() {
+            let is_withheld = restriction.is_empty()
+                && self.count_matches(select_members(id, &[IS_DELETED]), None).await? == 0;
+            return Ok(if is_withheld { ContentAccess::Withheld } else { ContentAccess::Deleted });
         } else if let Some(pending) = &relation.pending
             && self.may_lose_bytes(id, pending, None).await?
         {

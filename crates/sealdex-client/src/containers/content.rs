@@ -1,6 +1,6 @@
 //! The original bytes of a container contain each of its members, so nobody gets them once one is
 //! deleted. They are deleted too, unless they are the only copy of held or unread content. Then they
-//! are *withheld*: only backups have them.
+//! are *withheld*: only backups have them. See also [`ContentAccess::Withheld`](crate::ContentAccess).
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -282,8 +282,18 @@ async fn bytes_with_a_deleted_member_are_never_served_and_outlive_a_held_one() {
     let clear_flag = |old: &Record| old.set_content_withheld(false);
     replace_record(&client, "box", Dependency::Analysis, clear_flag).await.unwrap();
     add_container(&client, "complete", "a", "memo").await;
+    add_container(&client, "skipped", "a", "memo").await;
+    let count_copy = |old: &Record| {
+        let role = Role::Container { member_count: 2, deleted_content_hash: None };
+        old.replace_relation(Some(Relation { role, ..old.get_relation().unwrap() }))
+    };
+    replace_record(&client, "skipped", Dependency::Analysis, count_copy).await.unwrap();
     assert!(client.continue_withholding_pass(&mut None).await.unwrap());
-    for (id, expected) in [("box", ContentAccess::Deleted), ("complete", ContentAccess::Allowed)] {
+    for (id, expected) in [
+        ("box", ContentAccess::Deleted),
+        ("complete", ContentAccess::Allowed),
+        ("skipped", ContentAccess::Withheld),
+    ] {
         assert_eq!(decide_access(&client, id).await, expected);
     }
 }

@@ -61,7 +61,7 @@ pub(crate) async fn get_document_actions(
     let document = find_permitted_document(context, request).await?;
     context.get_permit().reclassify_read(RequestClass::TextSearch).await?;
     let client = &context.state.client;
-    let access = client.decide_content_access(&document, &context.caller.restriction).await?;
+    let access = decide_content_access(context, &document).await?;
     let mut actions = DocumentActionsResponse {
         can_download: access == ContentAccess::Allowed,
         can_delete: false,
@@ -148,9 +148,23 @@ pub(super) async fn find_permitted_content(
     request: Request,
 ) -> Result<StoredDocument, ApiError> {
     let document = find_permitted_document(context, request).await?;
-    let (client, restriction) = (&context.state.client, &context.caller.restriction);
-    client.decide_content_access(&document, restriction).await?.into_result(&document.id)?;
+    decide_content_access(context, &document).await?.into_result(&document.id)?;
     Ok(document)
+}
+
+async fn decide_content_access(
+    context: &RequestContext,
+    document: &StoredDocument,
+) -> Result<ContentAccess, Error> {
+    let RequestContext { state, caller, .. } = context;
+    Ok(match state.client.decide_content_access(document, &caller.restriction).await? {
+        ContentAccess::Withheld
+            if state.access.find_restriction(caller, Permission::Admin).is_some() =>
+        {
+            ContentAccess::Allowed
+        }
+        access => access,
+    })
 }
 
 /// A document outside the API key's rule gets the same error as an absent one.
