@@ -15,9 +15,11 @@ from test_lying_servers import network_namespace  # noqa: F401
 from sealdex import Client, Put, SealdexError
 
 
-@known_bug("provider-change-lifts-walls")
-@pytest.mark.parametrize("reference", ["name", "id"])
-def test_renamed_person_keeps_a_wall_under_a_new_issuer(cluster, reference):
+@pytest.mark.parametrize(
+    ("reference", "last_address"),
+    [("name", "ann.new@example.com"), ("id", "ann.new@example.com"), ("name", "ann@example.org")],
+)
+def test_renamed_person_keeps_a_wall_under_a_new_issuer(cluster, reference, last_address):
     def search_as(provider, address):
         provider.claims["email"] = address
         with httpx.Client(base_url=cluster.url, timeout=60, trust_env=False) as browser:
@@ -32,7 +34,7 @@ def test_renamed_person_keeps_a_wall_under_a_new_issuer(cluster, reference):
     cluster.run_cli("wall", "set", "acme", "--deny=client:acme", f"--person={person[reference]}")
     assert not search_as(provider, "ann.new@example.com")
     # The second provider has another port, and so another issuer, but the same subject.
-    ids = search_as(MockProvider(cluster), "ann.new@example.com")
+    ids = search_as(MockProvider(cluster), last_address)
     check_behavior(not ids, f"the walled person finds {ids}")
 
 
@@ -82,7 +84,6 @@ def test_status_503_of_a_proxy_is_an_unknown_outcome(start_cluster):
     check_behavior(failure.value.code == "outcome_unknown", failure.value)
 
 
-@known_bug("unread-request-body-is-ignored")
 def test_body_of_a_route_without_one_is_refused(cluster):
     cluster.put_document("lease", "lease")
     statuses = [
@@ -92,7 +93,6 @@ def test_body_of_a_route_without_one_is_refused(cluster):
     check_behavior(statuses == [400, 400], statuses)
 
 
-@known_bug("search-option-with-hyphen-finds-nothing")
 def test_container_id_may_begin_with_a_hyphen(cluster):
     content = io.BytesIO()
     with zipfile.ZipFile(content, "w") as archive:

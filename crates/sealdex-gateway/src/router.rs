@@ -27,7 +27,7 @@ use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
 use crate::head_exchange::{HEAD_PATH, answer_head_message};
 use crate::pending_read::PendingRead;
-use crate::request::read_query_parameters;
+use crate::request::{read_chunk, read_query_parameters};
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
 use crate::routes::{cluster, drives, openapi, sign_in, web};
@@ -206,7 +206,7 @@ async fn authenticate_request(
 async fn run_handler(
     context: &mut RequestContext,
     endpoint: &Endpoint,
-    request: Request,
+    mut request: Request,
 ) -> HandlerResult {
     context.caller.check_permission()?;
     if !endpoint.reads_query_string && request.uri().query().is_some() {
@@ -220,6 +220,9 @@ async fn run_handler(
     }
     context.permit =
         Some(context.state.admission.admit_request(&context.caller.name, endpoint.class).await?);
+    if !openapi::has_request_body(endpoint.operation) {
+        refuse_body(&mut request).await?;
+    }
     // A revocation through another gateway is certain to be visible only after a read barrier.
     // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
     if endpoint.class.is_read() {
@@ -262,6 +265,24 @@ async fn run_change(
             matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Internal)
         });
     if may_have_applied { result } else { context.check_not_revoked().and(result) }
+}
+
+/// Fails if the body of `request`, which its handler would ignore, has a field.
+async fn refuse_body(request: &mut Request) -> Result<(), ApiError> {
+    const MAX_EMPTY_BODY_BYTES: usize = 16;
+    let mut body = Vec::new();
+    while body.len() <= MAX_EMPTY_BODY_BYTES
+        && let Some(chunk) = read_chunk(request.body_mut()).await?
+    {
+        body.extend(chunk.iter().take(MAX_EMPTY_BODY_BYTES + 1));
+    }
+    if body.len() <= MAX_EMPTY_BODY_BYTES && matches!(body.trim_ascii(), b"" | b"null" | b"{}") {
+        return Ok(());
+    }
+    let (method, path) = (request.method(), request.uri().path());
+    Err(ApiError::invalid_input(format!(
+        "{method} {path} takes no request body; see /openapi.json for its parameters"
+    )))
 }
 
 /// Runs a read, and repeats it if its barrier reveals that the caller's walls or grants had changed.

@@ -20,6 +20,6 @@ Earlier releases stored `Falcon™` as `falcontm` and `CO₂` as `co2`, and the 
 My first version replaced the symbols by spaces. That turns `bates:ab10..20` into an invalid search, whose operands are then hidden as words. They are replaced by `®`, which no lexer splits at.
 
 **Costs.**
-- An earlier rule on `prism` also hides `pri`, and one on `q3` the phrase `q 3`, until it is set again after `finalize`. One on `X™` or `10²` cannot be recovered: `atm` must not hide `a`.
+- An earlier rule on `prism` also hides `pri`, and one on `q3` the phrase `q 3`, until it is removed and set again after `finalize`: an edit may have copied the keyword from the list of walls. One on `X™` or `10²` cannot be recovered: `atm` must not hide `a`.
 - A hold or rule of the fourth release with a range or `date:` now has the terms of finer labels, so its callers wait until that release's segments are rewritten.
 - A search that is refused is refused as a new hold or rule too. A stored one may expand to 65,536 words, and beyond that has only its frozen meaning.

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{
@@ -256,6 +257,7 @@ impl Indexer {
             purged,
             format,
             content_table: Some(content_table),
+            has_all_field_labels: self.cluster.has_version(Version::V11),
         };
         Ok(BuiltRun { id, shard, descriptor, segment, records, table_entries, objects, uploads })
     }

@@ -147,6 +147,7 @@ impl Indexer {
                     needs_rewrite: deleted * 4 > stored
                         || !view.has_current_format()
                         || view.may_have_unpacked_contents()
+                        || view.needs_field_labels(&self.cluster)
                         || ((is_overdue || needs_compaction) && may_have_garbage()),
                     needs_compaction,
                 }

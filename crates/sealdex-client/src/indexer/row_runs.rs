@@ -64,6 +64,7 @@ impl Indexer {
                     purged: PurgePoint::default(),
                     format: RunFormat::Rows,
                     content_table: None,
+                    has_all_field_labels: false,
                 },
                 segment: SegmentLayout::ABSENT,
                 records: Vec::new(),

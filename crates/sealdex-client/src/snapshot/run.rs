@@ -8,6 +8,7 @@ use fixedbitset::FixedBitSet;
 use futures::future::try_join;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::pack::Address;
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
@@ -50,8 +51,15 @@ pub(crate) struct RunDescriptor {
     #[serde(deserialize_with = "deserialize_format")]
     pub format: RunFormat,
     /// See [`super::content_table`]. The descriptors of released formats end before this field.
-    #[serde(deserialize_with = "deserialize_content_table")]
+    #[serde(deserialize_with = "deserialize_later_field")]
     pub content_table: Option<Extents>,
+    /// Whether the segment's facets are known to have the labels whose value starts with `\` or `//`.
+    /// It is set from cluster version 11.
+    #[serde(
+        deserialize_with = "deserialize_later_field",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub has_all_field_labels: bool,
 }
 
 /// Named by the format of the run's segment. A merge rewrites a run of an earlier one. Until then it
@@ -193,10 +201,10 @@ fn deserialize_format<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunFor
     Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Segment5))
 }
 
-fn deserialize_content_table<'a, D: Deserializer<'a>>(
+fn deserialize_later_field<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
     deserializer: D,
-) -> Result<Option<Extents>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A moment, as a catalog version and by the clock.
@@ -269,6 +277,13 @@ impl RunView {
     /// Whether the index has every term that [`Record::upgrade`] derives.
     pub fn has_current_format(&self) -> bool {
         matches!(self.descriptor.format, RunFormat::Segment9(..))
+    }
+
+    /// Whether a merge has to give the run's facets the labels that an earlier release omitted.
+    pub fn needs_field_labels(&self, cluster: &Cluster) -> bool {
+        self.run.has_segment()
+            && !self.descriptor.has_all_field_labels
+            && cluster.has_version(Version::V11)
     }
 
     /// Whether a merge has yet to move the run's contents into packs. Until then its objects may

@@ -28,3 +28,23 @@ async fn record_of_a_later_analyzer_waits_for_the_finalization() {
     cluster.propose_command(Maintenance::SetClusterVersion(Version::V11)).await.unwrap().unwrap();
     cluster.check_record_versions([&later].into_iter()).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn segment_is_rewritten_once_after_the_finalization() {
+    let servers = InProcessCluster::start_at_previous_version(1).await;
+    let mut config = create_config(&servers);
+    config.indexer.min_segment_pairs = 0;
+    let client = Client::connect(config).await.unwrap();
+    let cluster = &client.0.cluster;
+    let compact_runs = async || {
+        client.compact().await.unwrap();
+        cluster.read_state(|state| Vec::from_iter(state.catalog.runs.iter().map(|run| run.id)))
+    };
+    client.put_document(create_document("a", "path://files/a")).await.unwrap();
+    let earlier_ids = compact_runs().await;
+    assert_eq!(compact_runs().await, earlier_ids);
+    cluster.propose_command(Maintenance::SetClusterVersion(Version::V11)).await.unwrap().unwrap();
+    let later_ids = compact_runs().await;
+    assert_ne!(later_ids, earlier_ids);
+    assert_eq!(compact_runs().await, later_ids);
+}

@@ -296,7 +296,7 @@ impl DirectoryStore {
             (Change::Add(_), Some(_)) | (Change::Remove, None) => return Ok(None),
             (Change::Add(entry) | Change::Put(entry), _) => {
                 let previous = previous.map(|previous| &**previous);
-                Some((**entry).clone().assign_creation_id(previous))
+                Some((**entry).clone().assign_creation_id(previous).inherit_history(previous))
             }
             (Change::Restore(entry), _) => Some((**entry).clone()),
             (Change::Remove, _) => None,

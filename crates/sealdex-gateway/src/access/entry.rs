@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::api_key::{Salt, SecretHash, derive_api_key, generate_api_key, hash_secret};
 use super::person::Person;
-use super::rule::{RuleGrammar, normalize_rule, normalize_single_keywords};
+use super::rule::{RuleGrammar, may_have_lost_symbols, normalize_rule, normalize_single_keywords};
 use crate::error::ApiError;
 use crate::limits::MAX_NAME_BYTES;
 
@@ -41,6 +41,9 @@ pub(crate) enum DirectoryEntry {
         key_time: Option<SystemTime>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         creation_id: Option<CreationId>,
+        /// The issuers that `settings` have replaced, under which people may have other IDs.
+        #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+        former_issuers: BTreeSet<String>,
     },
     Rule(Created<sealdex_api::DirectoryRule>),
 }
@@ -233,8 +236,35 @@ impl DirectoryEntry {
     /// Removes what cluster version 10 does not know. No rule hides less for that.
     pub fn remove_version_11_fields(&mut self) {
         if let Self::Wall(StoredWall { grammar, .. }) | Self::ApiKey { grammar, .. } = self {
-            grammar.remove_version_11_fields();
+            grammar.assume_lost_symbols();
+        } else if let Self::SignOn { former_issuers, .. } = self {
+            former_issuers.clear();
         }
+    }
+
+    /// Returns this edit of `previous`, with what the walls need to know of that.
+    pub fn inherit_history(mut self, previous: Option<&Self>) -> Self {
+        match (&mut self, previous) {
+            (
+                Self::SignOn { settings, former_issuers, .. },
+                Some(Self::SignOn { settings: replaced, former_issuers: earlier, .. }),
+            ) => {
+                former_issuers.extend(earlier.iter().chain([&replaced.issuer]).cloned());
+                former_issuers.remove(&settings.issuer);
+            }
+            // The edit may have copied `falcontm` from the list of walls.
+            (Self::Wall(wall), Some(Self::Wall(replaced)))
+                if Grammar::from(replaced.grammar) != Grammar::V6 =>
+            {
+                let mut kept =
+                    wall.settings.deny.iter().filter(|next| replaced.settings.deny.contains(next));
+                if kept.any(|keyword| may_have_lost_symbols(keyword)) {
+                    wall.grammar.assume_lost_symbols();
+                }
+            }
+            _ => {}
+        }
+        self
     }
 
     fn get_creation_id(&self) -> Option<CreationId> {

@@ -1,6 +1,6 @@
 //! The entries of the directory, with the tables that resolve a caller. Each is parsed once.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 
 use sealdex_api::access::{Group, SignOnSettings, Wall};
@@ -117,7 +117,28 @@ impl DirectoryIndex {
     pub fn build_person(&self, profile: &Profile) -> Person {
         // Even under another issuer or client, nothing shows that two subjects are one person.
         let is_name_free = self.find_people(&profile.name).is_empty();
-        Person::from_profile(self.get_person(&profile.compute_person_id()), profile, is_name_free)
+        let previous = self.get_person(&profile.compute_person_id());
+        let mut person = Person::from_profile(previous, profile, is_name_free);
+        if let Some(DirectoryEntry::SignOn { former_issuers, .. }) =
+            self.entries.get(&DirectoryEntryId::SignOn).map(Arc::as_ref)
+        {
+            let ids = former_issuers.iter().map(|issuer| profile.compute_id_under(issuer));
+            person
+                .names
+                .extend(ids.filter(|id| self.get_person(id).is_some()).map(|id| (id, false)));
+        }
+        person
+    }
+
+    /// Returns the names and IDs whose walls apply to `people`: their own, and those of everyone who
+    /// has shared a name with them. Another issuer or client gives the same person another ID.
+    pub(super) fn list_walled_names<'a>(&'a self, people: &[&'a Person]) -> BTreeSet<&'a str> {
+        let (mut names, mut pending) = (BTreeSet::new(), people.to_vec());
+        while let Some(person) = pending.pop() {
+            let added = person.iter_names().filter(|name| names.insert(name.as_str()));
+            pending.extend(added.flat_map(|name| self.find_people(name)));
+        }
+        names
     }
 
     /// Returns the sign-on settings and the key of their tokens. A replaced master key decrypts the

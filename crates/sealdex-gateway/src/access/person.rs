@@ -18,7 +18,12 @@ pub(crate) struct Profile {
 
 impl Profile {
     pub fn compute_person_id(&self) -> String {
-        let identity = postcard::to_stdvec(&(&self.issuer, &self.subject)).expect("it serializes");
+        self.compute_id_under(&self.issuer)
+    }
+
+    /// Returns the ID that the subject has if `issuer` issues it.
+    pub fn compute_id_under(&self, issuer: &str) -> String {
+        let identity = postcard::to_stdvec(&(issuer, &self.subject)).expect("it serializes");
         hex::encode(&blake3::hash(&identity).as_bytes()[..16])
     }
 }
@@ -34,7 +39,8 @@ pub(crate) struct Person {
     /// sign-in. See also [`super::DirectoryEntry::add_missing_times`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) profile_time: Option<SystemTime>,
-    /// Every name so far, and whether this person was its first holder.
+    /// Every name so far, and whether this person was its first holder. The ID of the same subject
+    /// under a former issuer is such a name.
     pub names: BTreeMap<String, bool>,
     token_generation: u64,
     /// When the last token of each revoked session of this generation expires, by session ID.

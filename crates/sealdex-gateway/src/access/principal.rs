@@ -70,8 +70,9 @@ impl<'a> Principal<'a> {
         let key_name = self.key.map(|key| normalize_name(&key.name));
         let holder = self.key.and_then(|key| key.person.as_ref()).or(key_name.as_ref());
         let names = self.people.iter().flat_map(|person| person.iter_names()).chain(holder);
-        let names = names.map(String::as_str).collect::<Vec<_>>();
-        let mut exception_names = names.clone();
+        let mut exception_names = names.map(String::as_str).collect::<Vec<_>>();
+        let mut names = self.index.list_walled_names(&self.people);
+        names.extend(holder.map(String::as_str));
         exception_names.retain(|name| self.people.iter().all(|person| person.owns_name(name)));
         let subject = WallSubject {
             names: names.into_iter().chain(key_name.as_deref()).collect(),

@@ -25,7 +25,8 @@ pub(crate) struct RuleGrammar {
 }
 
 impl RuleGrammar {
-    pub fn remove_version_11_fields(&mut self) {
+    /// Makes the rule also hide the symbols that its keywords may have lost.
+    pub fn assume_lost_symbols(&mut self) {
         self.keeps_symbols = false;
     }
 }
@@ -34,6 +35,11 @@ impl From<RuleGrammar> for Grammar {
     fn from(stored: RuleGrammar) -> Self {
         if stored.keeps_symbols { Self::V6 } else { stored.grammar.unwrap_or(Self::V4) }
     }
+}
+
+/// Whether the stored `keyword` hides more in a rule that does not record that it keeps its symbols.
+pub(super) fn may_have_lost_symbols(keyword: &str) -> bool {
+    parse_rule_coverage(keyword, Grammar::V5) != parse_rule_coverage(keyword, Grammar::V6)
 }
 
 /// Normalizes `require` and `deny` in place, and returns the grammar to store with them.
@@ -63,12 +69,12 @@ pub(super) fn normalize_rule(
             return Err(ApiError::too_large("a keyword in deny", MAX_KEYWORD_BYTES));
         }
     }
-    let differs = |parse: fn(&str, Grammar) -> _, [earlier, later]: [Grammar; 2]| {
-        deny.iter().any(|keyword| parse(keyword, earlier) != parse(keyword, later))
-    };
+    let needs_grammar = deny.iter().any(|keyword| {
+        parse_denied_keyword(keyword, Grammar::V4) != parse_denied_keyword(keyword, Grammar::V5)
+    });
     Ok(RuleGrammar {
-        grammar: differs(parse_denied_keyword, [Grammar::V4, Grammar::V5]).then_some(Grammar::V5),
-        keeps_symbols: differs(parse_rule_coverage, [Grammar::V5, Grammar::V6]),
+        grammar: needs_grammar.then_some(Grammar::V5),
+        keeps_symbols: deny.iter().any(|keyword| may_have_lost_symbols(keyword)),
     })
 }
 

@@ -1,5 +1,8 @@
 //! `GET /openapi.json`, generated from the handlers' annotations and types.
 
+use std::collections::HashSet;
+use std::sync::LazyLock;
+
 use axum::response::Response;
 use sealdex_api::ErrorResponse;
 use utoipa::OpenApi;
@@ -108,6 +111,16 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
     security(("api_key" = []))
 )]
 struct ApiDescription;
+
+/// Whether the annotation of the handler `operation` has a request body.
+pub(crate) fn has_request_body(operation: &str) -> bool {
+    static OPERATIONS: LazyLock<HashSet<String>> = LazyLock::new(|| {
+        let paths = ApiDescription::openapi().paths.paths.into_values();
+        let all = paths.flat_map(|path| [path.get, path.put, path.post, path.patch, path.delete]);
+        all.flatten().filter_map(|next| next.request_body.and(next.operation_id)).collect()
+    });
+    OPERATIONS.contains(operation)
+}
 
 pub(crate) async fn get_openapi() -> Response {
     let mut description = ApiDescription::openapi();

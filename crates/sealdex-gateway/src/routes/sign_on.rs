@@ -37,7 +37,13 @@ pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) 
     context.set_audit_target(&SignOnSettings { client_secret: None, ..settings.clone() });
     Provider::discover(settings.clone()).await?;
     let (token_key, key_time) = (rand::random(), Some(SystemTime::now()));
-    let entry = DirectoryEntry::SignOn { settings, token_key, key_time, creation_id: None };
+    let entry = DirectoryEntry::SignOn {
+        settings,
+        token_key,
+        key_time,
+        creation_id: None,
+        former_issuers: Default::default(),
+    };
     context.state.access.directory.put_entry(entry, context.get_attempt()).await?;
     Ok(respond_with_json(&EmptyResponse {}))
 }

@@ -154,3 +154,22 @@ async fn a_new_rule_or_hold_is_refused_in_a_form_that_only_stored_ones_have() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edit_of_an_earlier_wall_keeps_hiding_the_symbol_that_it_lost() {
+    let system = TestSystem::start(1).await;
+    let client = sealdex_client::Client::connect(system.build_config("old").client).await.unwrap();
+    let wall = json!({ "name": "falcon", "deny": ["falcontm"], "people": ["clerk"] });
+    let value = format!("\x05{}", json!([{ "wall": wall }])).into_bytes();
+    let attempt = client.begin_attempt(None, None);
+    assert!(attempt.put_setting(b"", "directory/7", 0, &value).await.unwrap());
+    let admin = system.start_gateway("gateway").await;
+    let clerk = admin.create_key(json!({ "name": "clerk", "scope": "read" })).await;
+    admin.put_document("memo", json!({ "text": "The license of Falcon™" })).await;
+    assert!(clerk.search_ids("license").await.is_empty());
+    admin.request("PUT /v1/walls/falcon").json(&wall).expect_json().await;
+    assert!(clerk.search_ids("license").await.is_empty());
+    admin.request("DELETE /v1/walls/falcon").expect_json().await;
+    admin.request("PUT /v1/walls/falcon").json(&wall).expect_json().await;
+    assert_eq!(clerk.search_ids("license").await, ["memo"]);
+}

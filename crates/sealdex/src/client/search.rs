@@ -109,15 +109,27 @@ pub struct SearchArguments {
 ///
 /// With `allow_hyphen_values`, clap takes everything after the first term for a term, `--json`
 /// too. This pass turns that off and protects each `-word` with a space, which is trimmed later.
+/// The value of an option is joined to it instead.
 pub(super) fn parse_arguments() -> SearchArguments {
     use clap::{CommandFactory, FromArgMatches};
-    let arguments = std::env::args_os().skip(1).map(|argument| match argument.to_str() {
-        Some(term) if term.starts_with('-') && !term.starts_with("--") && term != "-h" => {
-            OsString::from(format!(" {term}"))
-        }
-        _ => argument,
+    let command = SearchArguments::command();
+    let options = command.get_arguments().filter(|option| option.get_action().takes_values());
+    let names = options.flat_map(|next| {
+        next.get_long().into_iter().chain(next.get_all_aliases().unwrap_or_default())
     });
-    let matches = SearchArguments::command()
+    let names = Vec::from_iter(names.map(|name| OsString::from(format!("--{name}"))));
+    let mut arguments = Vec::<OsString>::new();
+    for argument in std::env::args_os().skip(1) {
+        let has_hyphen = |term: &&str| term.starts_with('-') && !term.starts_with("--");
+        match (argument.to_str().filter(has_hyphen), arguments.last_mut()) {
+            (None | Some("-h"), _) => arguments.push(argument),
+            (Some(value), Some(option)) if names.contains(option) => {
+                option.push(format!("={value}"));
+            }
+            (Some(term), _) => arguments.push(format!(" {term}").into()),
+        }
+    }
+    let matches = command
         .bin_name("sealdex search")
         .mut_arg("terms", |terms| terms.allow_hyphen_values(false))
         .get_matches_from(arguments);

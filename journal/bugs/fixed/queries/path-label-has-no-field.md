@@ -6,6 +6,9 @@ A model tester found this.
 
 **Cause.** `split_field_label` applied the test that tells typed URLs from labels to stored labels.
 
-**Fix.** A stored label is split at its first colon. A deletion checks each record, so it keeps such a document even if an earlier release built its segment.
+**Fix.** A stored label is split at its first colon. Only its records show whether an earlier segment omits such a label, so each is rewritten once after `finalize`.
+Until then searches of it miss the label, but a deletion checks each record and keeps the document.
 
-**Test.** `crates/sealdex-gateway/tests/http/grammars/coverage_model.rs`.
+**Cost.** One background merge of every segment.
+
+**Tests.** `crates/sealdex-gateway/tests/http/grammars/coverage_model.rs`, and `segment_is_rewritten_once_after_the_finalization` in `crates/sealdex-client/src/tests/cluster_versions.rs`.

@@ -7,6 +7,9 @@ the next sign-in. Nothing warns. By reading, a new client ID at Entra does the s
 
 **Cause.** `Profile::compute_person_id` hashes the issuer and the subject, and `DirectoryIndex::build_person` starts a new ID with only its current name.
 
-**Proposed fix.** For walls only, give a person the names and IDs of everyone who has had one of their names. Warn in `sign-on set` of walls that name an ID or a former name.
+**Fix.** A wall applies to the names and IDs of everyone who has shared a name with the person (`list_walled_names`). Exceptions and groups do not pass.
+After `finalize`, the provider's entry also keeps its former issuers, so a subject that is renamed at the same time is linked to its former ID.
+
+**Cost and limit.** A later holder of a name gets all walls of the earlier one. Nothing links a person whose name changes together with the subject, or between `sign-on remove` and `sign-on set`.
 
 **Test.** `test_renamed_person_keeps_a_wall_under_a_new_issuer` in `tests/known_bugs/test_client_interfaces.py`.

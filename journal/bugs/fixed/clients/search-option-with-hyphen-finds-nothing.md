@@ -6,6 +6,6 @@ A model tester found this.
 
 **Cause.** `parse_arguments` in `client/search.rs` prefixes each such argument with a space, which only terms and the cursor lose again.
 
-**Proposed fix.** Remove the space from every option's value.
+**Fix.** An argument that follows an option with a value is joined to that option by `=`, and so is not changed.
 
 **Test.** `test_container_id_may_begin_with_a_hyphen` in `tests/known_bugs/test_client_interfaces.py`.

@@ -6,6 +6,6 @@ A model tester found this.
 
 **Cause.** The router checks every query string, but only a handler that reads a body checks that.
 
-**Proposed fix.** Refuse such a body in the router. Accept `null`, which `sealdex release-container` sends.
+**Fix.** The router refuses a body for each handler whose OpenAPI annotation has none. `null` and `{}` count as no body.
 
 **Test.** `test_body_of_a_route_without_one_is_refused` in `tests/known_bugs/test_client_interfaces.py`.
