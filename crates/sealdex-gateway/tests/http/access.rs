@@ -85,7 +85,8 @@ async fn creation_and_revocation_hold_at_once_on_another_gateway() {
     ];
     for route in routes {
         let user = first.create_key(json!({"name": "user", "scope": "write"})).await;
-        let request = || second.with_key(&user.key).request(route).body(r#"{"keywords":["x"]}"#);
+        let request =
+            || second.with_key(&user.key).build_request(route, &json!({"keywords": ["x"]}));
         request().expect_bytes().await;
         first.request("DELETE /v1/api-keys/user").expect_json().await;
         request().expect_error(401, "revoked").await;
@@ -254,7 +255,9 @@ async fn update_with_an_idempotency_key_is_refused_once_another_gateway_has_revo
         let name = format!("writer{number}");
         let writer = second.create_key(json!({"name": name, "scope": "write"})).await;
         let send_update = |route: &str| {
-            writer.request(route).header("Idempotency-Key", route).json(&json!({"keywords": ["k"]}))
+            writer
+                .build_request(route, &json!({"keywords": ["k"]}))
+                .header("Idempotency-Key", route)
         };
         send_update("PUT /v1/documents/kept").expect_json().await;
         first.request(&format!("DELETE /v1/api-keys/{name}")).expect_json().await;

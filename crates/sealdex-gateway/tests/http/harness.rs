@@ -118,6 +118,12 @@ impl Api {
         self.http.request(method.parse::<Method>().unwrap(), url).bearer_auth(&self.key)
     }
 
+    /// Like [`Self::request`], with `body` unless the method is `GET` or `DELETE`, which take none.
+    pub fn build_request(&self, route: &str, body: &Value) -> RequestBuilder {
+        let has_body = !route.starts_with("GET ") && !route.starts_with("DELETE ");
+        if has_body { self.request(route).json(body) } else { self.request(route) }
+    }
+
     /// Sends a request head that declares `content_length`, and then `body`. If `body` is empty,
     /// the request asks for `100 Continue`.
     pub async fn send_raw(&self, route: &str, content_length: usize, body: &str) -> TcpStream {

@@ -88,7 +88,7 @@ async fn unreachable_cluster_is_an_error_and_never_an_empty_result() {
         "GET /v1/backup",
         "GET /health",
     ];
-    let requests = routes.map(|route| api.request(route).body(r#"{"keywords":["x"]}"#));
+    let requests = routes.map(|route| api.build_request(route, &json!({"keywords": ["x"]})));
     futures::future::join_all(requests.map(|request| request.expect_error(503, ""))).await;
     system.cluster.start_server(0).await;
     wait_until(async || api.request("GET /health").send().await.unwrap().status() == 200).await;

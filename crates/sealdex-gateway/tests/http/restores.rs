@@ -56,7 +56,7 @@ async fn restore_revives_nothing_that_an_admin_removed() {
         admin.request(&format!("DELETE /v1/{path}")).expect_json().await;
     }
     for method in ["PUT", "DELETE", "PUT"] {
-        admin.request(&format!("{method} /v1/groups/recreated")).json(&group).expect_json().await;
+        admin.build_request(&format!("{method} /v1/groups/recreated"), &group).expect_json().await;
     }
     let newer = admin.request("GET /v1/backup").expect_bytes().await;
 

@@ -16,7 +16,7 @@ async fn no_route_lets_a_writer_remove_the_label_of_a_wall() {
     writer.put_document("a.txt", json!({ "keywords": ["lease", "Client: Acme", "tag:own"] })).await;
     let wall = json!({ "deny": ["client:beta|acme"], "people": ["walled"] });
     for route in ["PUT /v1/walls/first", "PUT /v1/walls/second", "DELETE /v1/walls/first"] {
-        admin.request(route).json(&wall).expect_json().await;
+        admin.build_request(route, &wall).expect_json().await;
     }
 
     let document = json!({ "id": "a.txt", "keywords": ["lease"] });
