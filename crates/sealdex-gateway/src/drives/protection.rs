@@ -60,7 +60,11 @@ impl ProtectedLabels {
 /// Whether a document with only `labels` matches `query`.
 fn matches_labels(query: &Query, labels: &HashSet<String>) -> bool {
     query.evaluate(&mut |leaf| {
-        Some(matches!(leaf, Query::Term(term) if labels.contains(term.as_str())))
+        Some(match leaf {
+            Query::Term(term) => labels.contains(term.as_str()),
+            Query::Exists(Some(test)) => labels.iter().any(|label| test.accepts_label(label)),
+            _ => false,
+        })
     }) == Some(true)
 }
 
