@@ -184,7 +184,8 @@ async fn only_sparse_packs_are_rewritten_until_a_compaction() {
     assert_eq!(get_pack_object(&client, "a1").await, dense_pack);
     let status = get_content_status(&client).await;
     assert_eq!((status.pack_count, status.stored_bytes), (2, 5 * STORED_BYTES));
-    assert_eq!((status.dead_bytes, status.write_amplification), (STORED_BYTES, 1.1));
+    // The copy of one of the ten files has 256 more bytes, for its directory and padding.
+    assert_eq!((status.dead_bytes, status.write_amplification), (STORED_BYTES, 1.12));
 
     client.compact().await.unwrap();
     let status = get_content_status(&client).await;
