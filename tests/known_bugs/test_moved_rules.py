@@ -1,4 +1,4 @@
-"""Labels that `add --sync` gives, or fails to require, after a directory or a mailbox has changed."""
+"""Labels that `add --sync` gives, or does not require, after a directory or a file has changed."""
 
 import shutil
 
