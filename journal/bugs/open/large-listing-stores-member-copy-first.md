@@ -1,6 +1,6 @@
 # In a listing of over 30,000 new files, a copy of a new walled member can lack its label
 
-Found while fixing [the same bug for smaller listings](../fixed/drives/copy-of-new-member-escapes-wall.md). **This is still open.**
+A model found this while fixing [the same bug for smaller listings](../fixed/drives/copy-of-new-member-escapes-wall.md). **This is still open.**
 
 **How it shows.** A new archive in a walled directory and a copy of one of its members arrive together. The copy is stored without
 the label if it is an edit, has the name or the bytes of a known file, or is an archive itself.

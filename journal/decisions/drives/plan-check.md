@@ -2,7 +2,7 @@
 
 ## Problem
 
-A third round of testers found 16 ways in which a guess of `add --sync` destroyed a document, opened a wall or revived a deletion. Only deletions
+Model testers found 16 ways in which a guess of `add --sync` destroyed a document, opened a wall or revived a deletion. Only deletions
 were checked, and each earlier fix had added a guess.
 
 ## Decision

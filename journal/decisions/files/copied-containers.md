@@ -2,7 +2,7 @@
 
 ## Problem
 
-Uploads, imports and restores left the same record, so that one code path could finish them. Testers then found 20 ways in which a restore
+Uploads, imports and restores left the same record, so that one code path could finish them. Model testers then found 20 ways in which a restore
 [changed members that it should have copied](../../bugs/fixed/backups/restore-treats-container-as-upload.md), or in which
 [unrelated work waited](../../bugs/fixed/backups/pending-changes-wait-for-other-jobs.md).
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A container's change commits once, and then reaches its members in batches. Model testers found 16 ways to lose or disclose a document by acting between two batches, after an earlier round had fixed as many one by one.
+A container's change commits once, and then reaches its members in batches. Model testers found 16 ways to lose or disclose a document by acting between two batches, after as many had been fixed one by one.
 
 ## Decision
 
