@@ -1,0 +1,58 @@
+"""Members whose IDs differ from their keys, or that a replacement takes for new ones."""
+
+from email.message import EmailMessage
+
+from harness import check_behavior, known_bug, write_file
+from test_replaced_members import add_archive, build_mailbox
+
+
+@known_bug("deletion-of-displaced-member-is-lost")
+def test_edit_of_a_renumbered_and_deleted_member_is_not_stored(cluster, directory, walled_key):
+    path = directory / "a.zip"
+    add_archive(cluster, path, {"1.txt": "rebate", "2.txt": "lunch"})
+    cluster.run_cli("label", f"{path}!/1.txt", "--add=client:acme")
+    add_archive(cluster, path, {"1.txt": "lunch", "2.txt": "rebate"}, "--sync")
+    cluster.run_cli("delete", *cluster.search_ids("rebate"))
+    add_archive(cluster, path, {"1.txt": "lunch", "2.txt": "rebate prices"}, "--sync")
+    visible_ids = cluster.search_ids("rebate", api_key=walled_key)
+    check_behavior(not visible_ids, visible_ids)
+
+
+@known_bug("deletion-of-displaced-member-is-lost")
+def test_edited_and_deleted_message_stays_deleted_when_its_mailbox_grows(cluster):
+    cluster.upload_file("a.mbox", build_mailbox("rebate prices", "lunch"))
+    cluster.upload_file("a.mbox", build_mailbox("rebate", "lunch"))
+    cluster.run_cli("delete", *cluster.search_ids("rebate"))
+    cluster.upload_file("a.mbox", build_mailbox("rebate", "lunch", "tea"))
+    assert cluster.search_ids("tea")
+    revived_ids = cluster.search_ids("rebate")
+    check_behavior(not revived_ids, revived_ids)
+
+
+@known_bug("replacement-returns-removed-folder-label")
+def test_grown_mailbox_does_not_return_a_removed_folder_label(cluster, directory):
+    path = write_file(directory / "a.mbox", build_mailbox("rebate", "lunch"))
+    cluster.run_cli("add", path)
+    cluster.run_cli("label", *cluster.search_ids("rebate"), "--remove=folder:inbox")
+    granted_key = cluster.create_api_key("granted", "--scope=read", "--require=folder:inbox")
+    assert not cluster.search_ids("rebate", api_key=granted_key)
+    cluster.run_cli("add", write_file(path, build_mailbox("rebate", "lunch", "tea")), "--sync")
+    visible_ids = cluster.search_ids("rebate", api_key=granted_key)
+    check_behavior(not visible_ids, visible_ids)
+
+
+@known_bug("deleted-duplicate-takes-stored-attachment")
+def test_renamed_message_keeps_its_attachment_after_a_duplicate_is_deleted(cluster, directory):
+    message = EmailMessage()
+    message["From"], message["To"], message["Subject"] = "a@a.example", "b@b.example", "Note"
+    message.set_content("cover")
+    message.add_attachment("rebate", filename="prices.txt")
+    content = message.as_bytes()
+    path, duplicate_path = directory / "first/a.zip", directory / "second/b.zip"
+    add_archive(cluster, path, {"1.eml": content, "a.txt": "lunch"}, "--expand-attachments")
+    add_archive(cluster, duplicate_path, {"1.eml": content, "a.txt": "tea"}, "--expand-attachments")
+    cluster.run_cli("delete", duplicate_path)
+    assert len(cluster.search_ids("rebate")) == 1
+    add_archive(cluster, path, {"2.eml": content, "a.txt": "lunch"}, "--sync")
+    assert cluster.search_ids("cover")
+    check_behavior(cluster.search_ids("rebate"), "the attachment is deleted")
