@@ -56,6 +56,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Where the cluster records the files of a drive](decisions/drives/file-entries.md)
 - [A first `add` of millions of files](decisions/drives/large-listings.md)
 - [Comparing a file's messages with a stored mailbox](decisions/drives/mailbox-comparison.md)
+- [One check between every plan and the cluster](decisions/drives/plan-check.md)
 - [What a restricted caller may store about drives](decisions/drives/restricted-callers.md)
 - [Rules follow markers and identifying content](decisions/drives/rules-follow-markers.md)
 - [Shared drives](decisions/drives/shared-drives.md)

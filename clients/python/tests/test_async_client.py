@@ -182,9 +182,11 @@ def test_waiting_uploads_keep_no_file_open(cluster: dict[str, Any], tmp_path: Pa
     open_counts = []
 
     def open_file(*arguments: Any) -> Any:
-        files.append(open(*arguments))  # noqa: SIM115
-        open_counts.append(sum(not file.closed for file in files))
-        return files[-1]
+        opened = open(*arguments)  # noqa: SIM115
+        files.append(opened)
+        # Other threads append while this one counts.
+        open_counts.append(sum(not file.closed for file in files.copy()))
+        return opened
 
     async def upload_files() -> None:
         async with AsyncClient(cluster["url"], cluster["api_key"]) as client:

@@ -159,6 +159,7 @@
 - [A tab from before a sign-out signed out the next person](clients/restored-tab-signs-out-next-person.md)
 - [A client's own retry applies an update twice](clients/retry-past-window-applies-twice.md)
 - [A sign-out could leave another tab's token valid](clients/sign-out-misses-other-tab.md)
+- [A term list was misread with exit status 0](clients/term-list-is-misread-silently.md)
 - [Closing the upload report after an expiry cancelled downloads](clients/upload-report-cancels-downloads.md)
 - [The watchdog aborted requests to a healthy gateway](clients/watchdog-aborts-queued-requests.md)
 
@@ -186,6 +187,7 @@
 - [A document that is deleted right after a bulk import returns](drives/deletion-after-import-is-unrecorded.md)
 - [A directory hid the vanished file whose name it took](drives/directory-hides-vanished-file.md)
 - [An edit of a moved file drops the label changes of its old document](drives/edit-after-move-drops-labels.md)
+- [An edited and renamed ZIP file is stored without the wall of its members](drives/edited-archive-escapes-wall.md)
 - [A file with the name and the birth time of a removed one destroys its document](drives/equal-birth-time-replaces-document.md)
 - [An expiry's UTC offset was ignored after a fraction of a second](drives/expiry-ignores-offset.md)
 - [A file that one synchronization refuses is stored by the next](drives/failed-file-is-stored-by-next-run.md)
@@ -194,6 +196,7 @@
 - [A file named `=?UTF-8?Q?x?=` could not be stored](drives/file-named-like-encoded-word-is-refused.md)
 - [The first `add` after an upgrade sets the spelling of later IDs](drives/first-spelling-after-upgrade-sets-ids.md)
 - [One file that exceeds the gateway's spool stops `add`](drives/full-spool-stops-add.md)
+- [`--expand-attachments` silently skips a held mailbox](drives/held-mailbox-is-not-expanded.md)
 - [A deleted document returned if another key resumed an interrupted `add`](drives/interrupted-add-is-resumed-with-another-key.md)
 - [A deleted document returns after an interrupted `add`](drives/interrupted-add-revives-deleted.md)
 - [The rerun of an interrupted directory rename drops the labels of edited files](drives/interrupted-rename-drops-labels.md)
@@ -305,7 +308,9 @@
 - [An XLSX past a limit yielded no text at all](files/large-workbook-yields-nothing.md)
 - [An unreadable part of a later message gave no warning](files/later-message-drops-warning.md)
 - [Shift-JIS, GBK and Windows-1251 text was also indexed as UTF-8](files/legacy-text-indexed-twice.md)
+- [The load file differed from the message's headers](files/load-file-misstates-headers.md)
 - [The qualifier of a Concordance load file joins the words of its fields](files/load-file-qualifier-joins-words.md)
+- [A production lists each Outlook recipient twice](files/load-file-repeats-outlook-recipients.md)
 - [Entity in Markdown is not decoded](files/markdown-entities-undecoded.md)
 - [Markup in a CDATA section of HTML was indexed as text](files/markup-in-cdata.md)
 - [A member of an archive matched by the name or the warning of another](files/member-gets-name-or-warning-of-another.md)
