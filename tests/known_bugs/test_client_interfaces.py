@@ -6,7 +6,7 @@ import zipfile
 
 import httpx
 import pytest
-from harness import check_behavior, known_bug
+from harness import check_behavior
 from mock_provider import MockProvider
 from proxies import filter_headers, start_thread
 from test_access import sign_in

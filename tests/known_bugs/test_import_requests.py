@@ -25,9 +25,7 @@ def begin_import_of_export(cluster):
     return lambda: cluster.request_json("POST", "/v1/import", export, headers=PARENT_HEADERS)
 
 
-@pytest.mark.parametrize(
-    "is_by_query", [False, pytest.param(True, marks=known_bug("later-request-revives-member"))]
-)
+@pytest.mark.parametrize("is_by_query", [False, True])
 def test_later_request_keeps_the_deletion_of_a_member(start_cluster, is_by_query):
     cluster = start_cluster(1)
     upload_mailbox(cluster, "erased", "kept")
@@ -56,7 +54,6 @@ def test_later_request_keeps_the_deletion_of_a_container_whose_id_is_reused(star
     check_behavior(not revived_ids, revived_ids)
 
 
-@known_bug("late-partition-revives-document")
 def test_late_partition_of_a_file_keeps_a_delete(start_cluster, directory):
     cluster = start_cluster(1, 2)
     documents = [{"id": f"d{index}", "text": "erased " * 300} for index in range(100)]
@@ -85,7 +82,6 @@ def build_archive(entries):
     return output.getvalue()
 
 
-@known_bug("import-deletes-withheld-bytes")
 def test_import_of_an_export_keeps_withheld_bytes(start_cluster, directory):
     def measure_backup():
         response = cluster.send_request("GET", "/v1/backup")

@@ -37,7 +37,6 @@ def format_mailbox(*numbers):
     )
 
 
-@known_bug("merged-marker-relabels-directory")
 def test_merged_directory_gives_no_label_to_the_files_of_its_target(cluster, directory):
     drive = directory / "drive"
     write_file(drive / "intake/questionnaire.txt", "questionnaire")
@@ -71,11 +70,20 @@ def test_vanished_rule_is_required_under_an_outer_rule(cluster, drive):
     check_behavior(not cluster.search_ids("strategy -client:acme"), "the file lacks the label")
 
 
-@known_bug("closed-matter-blocks-new-directories")
-def test_directory_whose_documents_were_deleted_blocks_no_later_directory(cluster, drive):
+@pytest.mark.parametrize(
+    "is_emptied",
+    [False, pytest.param(True, marks=known_bug("closed-matter-blocks-new-directories"))],
+)
+def test_directory_whose_documents_were_deleted_blocks_no_later_directory(
+    cluster, drive, is_emptied
+):
     path = write_file(drive / "intake/acme/strategy.txt", "strategy")
     cluster.run_cli("add", drive, "--sync")
-    cluster.run_cli("delete", path)
+    if is_emptied:
+        path.unlink()
+        cluster.run_cli("add", drive, "--sync", "--delete", "--expected-count=1")
+    else:
+        cluster.run_cli("delete", path)
     shutil.rmtree(path.parent)
     cluster.run_cli("add", drive, "--sync", "--delete")
     write_file(drive / "events/picnic.txt", "picnic")
@@ -83,7 +91,6 @@ def test_directory_whose_documents_were_deleted_blocks_no_later_directory(cluste
     check_behavior(cluster.search_ids("picnic"), result.stdout + result.stderr)
 
 
-@known_bug("shared-content-moves-labels")
 def test_mailbox_with_the_message_of_an_emptied_one_gets_none_of_its_labels(cluster, directory):
     drive = directory / "drive"
     path = write_file(drive / "ann/inbox.mbox", format_mailbox(1))

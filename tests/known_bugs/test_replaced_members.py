@@ -28,7 +28,6 @@ def add_archive(cluster, path, entries, *options):
     cluster.run_cli("add", write_file(path, build_archive(entries)), *options)
 
 
-@known_bug("replacement-removes-given-folder-label")
 def test_grown_mailbox_keeps_a_folder_label_that_a_user_gave(cluster, directory):
     path = write_file(directory / "a.mbox", build_mailbox("rebate", "lunch"))
     cluster.run_cli("add", path)
@@ -65,7 +64,6 @@ def test_deleted_message_stays_deleted_under_another_key(cluster, name, host):
     check_behavior(not revived_ids, revived_ids)
 
 
-@known_bug("moved-message-loses-walled-folder")
 def test_message_of_a_renamed_mailbox_keeps_its_walled_folder(cluster):
     walled_key = cluster.create_api_key("walled", "--scope=read", "--deny=folder:legal")
     for name, folder in [("march/a.mbox", "Legal"), ("april/a.mbox", "Archive")]:

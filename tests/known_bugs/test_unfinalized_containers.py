@@ -1,11 +1,10 @@
 """Containers in a cluster whose upgrade is not finalized."""
 
-from harness import check_behavior, known_bug, unpack_fixture, write_file
+from harness import check_behavior, unpack_fixture, write_file
 
 HEAD = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nTo: b@a.example\nSubject: Note\n\n"
 
 
-@known_bug("unfinalized-cluster-serves-deleted-member")
 def test_grown_mailbox_with_a_held_message_does_not_serve_a_deleted_one(start_cluster, directory):
     unpack_fixture("c8abd800", directory)
     cluster = start_cluster()

@@ -33,12 +33,17 @@ def archive_path(client: Client, tmp_path_factory: pytest.TempPathFactory) -> Pa
     return path
 
 
+def list_files(archive_path: Path) -> list[zipfile.ZipInfo]:
+    """The documents precede the manifest, in a random order."""
+    return sorted(zipfile.ZipFile(archive_path).infolist()[:3], key=lambda entry: entry.filename)
+
+
 def test_java_reads_the_archive_as_a_stream(archive_path: Path, tmp_path: Path) -> None:
     source_path = tmp_path / "Reader.java"
     source_path.write_text(JAVA_READER)
     output = subprocess.check_output(["java", source_path], input=archive_path.read_bytes())
     entries = zipfile.ZipFile(archive_path).infolist()
-    assert [entry.file_size for entry in entries[:3]] == [len(LARGE_TEXT), 0, 5]
+    assert [entry.file_size for entry in list_files(archive_path)] == [len(LARGE_TEXT), 0, 5]
     assert output.decode() == "".join(f"{entry.filename} {entry.file_size}\n" for entry in entries)
 
 
@@ -47,7 +52,9 @@ def test_archive_size_does_not_reveal_compressibility(archive_path: Path) -> Non
 
 
 def test_files_have_dates(archive_path: Path, cluster: dict[str, Any], tmp_path: Path) -> None:
-    days = [entry.date_time[:3] for entry in zipfile.ZipFile(archive_path).infolist()]
+    entries = zipfile.ZipFile(archive_path).infolist()
+    entries = list_files(archive_path) + entries[3:]
+    days = [entry.date_time[:3] for entry in entries]
     assert days[:2] == [(2002, 8, 31), (1980, 1, 1)]
     assert min(days[2:]) >= time.gmtime(time.time() - 3600)[:3]
     environment = {"SEALDEX_URL": cluster["url"], "SEALDEX_API_KEY": cluster["api_key"]}

@@ -33,6 +33,7 @@
 - [`delete` does not report the documents that it deleted before an error](access/partial-delete-omits-count.md)
 - [Searches were partial, and a hold did not bind, during reindexing](access/partial-results-during-reindexing.md)
 - [Most calls between gateways are not padded to a power of two](access/peer-calls-lack-padding.md)
+- [A new issuer URL lifts the walls on former names and IDs](access/provider-change-lifts-walls.md)
 - [Walls of ranges abort the gateway](access/ranges-of-walls-exhaust-memory.md)
 - [Reindexing took documents out of a hold, and dropped an imported date](access/reindexing-takes-documents-out-of-holds.md)
 - [Uploads fail until a restart once the spool directory is removed](access/removed-spool-directory.md)
@@ -94,9 +95,12 @@
 - [Later messages of a text export had no sender, recipient or date](backups/exported-messages-lose-sender.md)
 - [After one failed night, the later weekday backups could not be restored](backups/failed-night-breaks-later-backups.md)
 - [After a failed restore, its hold did not protect later versions from a restore](backups/failed-restore-disables-its-hold.md)
+- [An import of the cluster's export deletes withheld bytes](backups/import-deletes-withheld-bytes.md)
 - [An exported message file without its analysis became an ordinary file](backups/import-detaches-message-file.md)
+- [An import brought back bytes with a deleted message](backups/import-serves-deleted-member.md)
 - [An incremental backup replaced the full backup of its own chain](backups/incremental-backup-replaces-its-base.md)
 - [An interrupted restore exposes members that a key's denied word covered](backups/interrupted-restore-exposes-members.md)
+- [A standby missed the wall of a mailbox with a deleted message](backups/kept-container-misses-wall.md)
 - [An export with a container over 1.125 GiB cannot be imported](backups/large-container-blocks-import.md)
 - [A container over 1 GiB makes a backup unrestorable on a gateway with much memory](backups/large-container-blocks-restore.md)
 - [A new hold on over 50,000 documents blocks the restore from a store to a standby](backups/large-hold-blocks-store-restore.md)
@@ -158,8 +162,10 @@
 - [An upload corrupted a file name with quotation marks](clients/quote-corrupts-file-name.md)
 - [A tab from before a sign-out signed out the next person](clients/restored-tab-signs-out-next-person.md)
 - [A client's own retry applies an update twice](clients/retry-past-window-applies-twice.md)
+- [`search --container` finds nothing if the ID begins with a hyphen](clients/search-option-with-hyphen-finds-nothing.md)
 - [A sign-out could leave another tab's token valid](clients/sign-out-misses-other-tab.md)
 - [A term list was misread with exit status 0](clients/term-list-is-misread-silently.md)
+- [A body on a route without one is ignored](clients/unread-request-body-is-ignored.md)
 - [Closing the upload report after an expiry cancelled downloads](clients/upload-report-cancels-downloads.md)
 - [The watchdog aborted requests to a healthy gateway](clients/watchdog-aborts-queued-requests.md)
 
@@ -209,6 +215,7 @@
 - [A lost mount deletes, replaces or gives away documents](drives/lost-mount-changes-documents.md)
 - [An expiry with two fractions was accepted](drives/malformed-expiry-is-accepted.md)
 - [A message's deletion and own labels do not follow it into another container](drives/member-changes-stay-in-one-container.md)
+- [A directory that is merged into another gives its rule to that one's files](drives/merged-marker-relabels-directory.md)
 - [A file that moved during the listing lost its labels](drives/move-during-listing-loses-labels.md)
 - [A moved, deleted file returns when its copy is removed](drives/moved-deleted-file-continues-copy.md)
 - [A moved deleted file returned after its old path was reused](drives/moved-deleted-file-returns-after-path-reuse.md)
@@ -273,6 +280,7 @@
 - [Terminal color codes join the next word](files/color-codes-join-words.md)
 - [An amount in a CSV field merges with the digits of the next field](files/comma-joins-amounts.md)
 - [Concatenated vCards were not decoded](files/concatenated-cards.md)
+- [A walled reader lists the names of expanded messages](files/container-name-escapes-wall.md)
 - [The bytes of a container were served with a deleted member](files/container-serves-deleted-member.md)
 - [A plain-text content control splits its word](files/content-control-splits-word.md)
 - [A mailbox with `Content-Length` is split inside a body](files/content-length-is-ignored.md)
@@ -305,6 +313,7 @@
 - [`label --csv` skips or misreads invalid rows](files/label-table-applies-invalid-rows.md)
 - [`label --csv` names the wrong row after empty lines](files/label-table-names-wrong-row.md)
 - [Label changes of equal members conflict](files/labels-of-equal-members-contend.md)
+- [The walled label of members is not required of a new file](files/labels-of-members-are-not-required.md)
 - [An XLSX past a limit yielded no text at all](files/large-workbook-yields-nothing.md)
 - [An unreadable part of a later message gave no warning](files/later-message-drops-warning.md)
 - [Shift-JIS, GBK and Windows-1251 text was also indexed as UTF-8](files/legacy-text-indexed-twice.md)
@@ -318,6 +327,7 @@
 - [A line before the headers hid a message](files/message-start-missed.md)
 - [Some text and bitmaps of EMF and WMF pictures were dropped](files/metafile-records-unread.md)
 - [A message that moves to a walled folder lacks its label](files/moved-message-keeps-folder.md)
+- [A message of a renamed mailbox loses its walled folder](files/moved-message-loses-walled-folder.md)
 - [An ODT lacked the clause numbers from before a tracked change](files/odt-earlier-clause-numbers-missing.md)
 - [The text of an ODT shape joined the word before its anchor](files/odt-shape-joins-words.md)
 - [PPT comments and floating pictures were skipped](files/office-records-skipped.md)
@@ -346,6 +356,7 @@
 - [Reindexing of large texts repeats its work, and starves on a busy machine](files/reindexing-repeats-its-analysis.md)
 - [An attachment that stays in its message escapes its wall](files/remaining-attachment-escapes-wall.md)
 - [A renumbered archive or mailbox gives labels and deletions to other members](files/renumbered-archive-moves-deletions.md)
+- [A replacement removes a `folder:` label that a user gave to a message](files/replacement-removes-given-folder-label.md)
 - [The retry of an upload was not recognized by a gateway that extracted other text](files/retry-with-other-extraction.md)
 - [A message that was saved as `.txt` had no fields](files/saved-text-message-has-no-fields.md)
 - [Phrases between scanned pages and text pages of a PDF were wrong](files/scan-join-ignores-text-pages.md)
@@ -370,6 +381,7 @@
 - [A formula without a stored result gave no warning](files/uncached-formula-unread.md)
 - [Text in an undeclared legacy encoding can be misread without a warning](files/undeclared-encoding-misread.md)
 - [An unexpanded copy of a message shows its walled or deleted attachment](files/unexpanded-copy-reveals-attachment.md)
+- [A cluster that is not finalized serves the bytes of a deleted member](files/unfinalized-cluster-serves-deleted-member.md)
 - [Some rare forms of mail lost words or their date without a warning](files/unusual-mail-misread.md)
 - [Some rare forms of HTML, JSON and text lose words without a warning](files/unusual-text-misread.md)
 - [An upload's file name is dropped if it is encoded or not UTF-8](files/upload-loses-file-name.md)
@@ -377,6 +389,7 @@
 - [Under `ulimit -v`, concurrent uploads abort the gateway or get 500](files/uploads-abort-under-address-limit.md)
 - [A vCard or iCalendar property was decoded wrongly](files/vcard-property-misdecoded.md)
 - [Charts, icons and borders of a PDF added false words and warnings](files/vector-shapes-read-as-letters.md)
+- [A production has the copy of a withheld document](files/withheld-copy-is-produced.md)
 - [Corrupt bytes changed the cells of an XLSX without a warning](files/xlsx-checksum-ignored.md)
 - [XML whose root is an HTML element lost its attributes](files/xml-table-read-as-html.md)
 - [ZIP members were skipped without a warning](files/zip-members-skipped.md)
@@ -605,7 +618,9 @@
 - [Two different imports with the same first document conflict](updates/imports-with-same-first-document-conflict.md)
 - [Invalid UTF-16 merges the IDs of an import](updates/invalid-utf16-merges-ids.md)
 - [A late attempt that waited before its handler undid a later update](updates/late-attempt-waited-before-its-handler.md)
+- [A late partition of an imported file revives deleted documents](updates/late-partition-revives-document.md)
 - [A later batch of an import revived a deleted document](updates/later-batch-revives-deleted-document.md)
+- [A later request of an import revives a deleted member](updates/later-request-revives-member.md)
 - [The retry of a long import in batches put an ID's first line over its last](updates/long-batch-import-retry-restores-first-line.md)
 - [A long import expired on a busy cluster](updates/long-import-expires.md)
 - [A member keeps a label that a concurrent import removes from its container](updates/member-keeps-label-after-concurrent-import.md)

@@ -1,12 +1,12 @@
 # A removed walled directory fails the files of every later new directory
 
-Found by a model tester. **This is still open.** The previous release did not have it.
+Found by a model tester.
 
-**How it shows.** The documents of a directory with a walled rule are deleted, by `sealdex delete` or by `--sync --delete`, and then the directory is
-removed. From then on, each `add --sync` fails the files of every new directory without labels in that drive, even under `--public`. The message
-advises to give them the closed matter's label, and does not name the remedy, `sealdex rule remove`.
+**How it shows.** One `add --sync --delete` deletes all documents of a directory with a walled rule, and the directory is removed later.
+From then on, the files of every new directory without labels fail, even under `--public`. The message does not name the remedy, `sealdex
+rule remove`. The fifth release did not have this.
 
-**Cause.** `settle_vanished_rules` in `sync/rule_moves.rs` records a directory as left only while it still has documents, and only if no new directory
-appears in the same run.
+**Cause.** `settle_vanished_rules` records a directory as left only if its entries would have identified a rename, and only if no new
+directory appears in the same run. Entries of deleted documents now count, which fixed the case of `sealdex delete`.
 
-**Test.** `tests/known_bugs/test_moved_rules.py`, marked as expected to fail.
+**Test.** `tests/known_bugs/test_moved_rules.py`, marked as expected to fail for an emptied directory.

@@ -1,12 +1,12 @@
 # A file that is edited in place gives its labels to another with its former content
 
-Found by a model tester. **This is still open.** The previous release had only the second case.
+Found by a model tester.
 
-**How it shows.** Both files are unrelated, and `add --sync` exits with 0. Labels grant access.
+**How it shows.** `beta.txt` says "no open tasks" and is edited. On the same day, `acme.txt` is edited to say that. It gets the labels of
+`beta.txt`, which can grant access, and `add --sync` exits with 0.
 
-- Ann's mailbox has one message, which Bob also got, and she removes it. Bob's mailbox is new or was empty. It gets her container's labels, on all his messages.
-- `beta.txt` says "no open tasks" and is edited. On the same day, `acme.txt` is edited to say that. It gets the labels of `beta.txt`, and keeps them through later edits.
-
-**Cause.** `find_guesses` in `sync/matching.rs` takes both pairs for proven, because a copy followed by a truncation looks the same. So `check_guessed_labels` does not run.
+**Cause.** `find_guesses` in `sync/matching.rs` takes the pair for proven, because a copy followed by a truncation looks the same. The same
+happened to a mailbox with all former messages of another. That is now proven only beside the original, and under a name that contains its
+stem.
 
 **Test.** `tests/known_bugs/test_moved_rules.py`, marked as expected to fail.

@@ -122,6 +122,12 @@ impl Client {
             && self.may_lose_bytes(id, pending, None).await?
         {
             return Ok(ContentAccess::Undecided);
+        } else if let Role::Container { member_count, .. } = relation.role
+            && !self.can_withhold_content()
+            && self.count_matches(select_members(id, &[IS_DELETED]), None).await? > 0
+            && self.count_matches(build_member_query(id), None).await? < member_count
+        {
+            return Ok(ContentAccess::Deleted);
         } else if restriction.is_empty() || !relation.role.keeps_members() {
             return Ok(ContentAccess::Allowed);
         }

@@ -8,7 +8,9 @@
 //! | Another document | An import fails. A restore replaces only the container's record |
 //!
 //! A restore omits a line that would only delete: the record of a deletion over a stored container or
-//! member, and a container without its bytes over one that has them.
+//! member, and a container without its bytes over one that has them. So does an import if those
+//! bytes are withheld, because an export shows them as deleted. What a restore keeps gets the line's
+//! protected labels.
 
 use sealdex_protocol::job::JobId;
 
@@ -26,7 +28,7 @@ impl RelatedRecords {
             let old = self.0.get(&operation.get_hash());
             if let Some(line) = &mut operation.record {
                 let record = copy_record(old, line, CopyJob { id, is_restore: false })?;
-                *line = record.expect("only a restore omits a line");
+                *line = record.or_else(|| old.cloned()).expect("`old` stays only if it exists");
             }
         }
         Ok(())
@@ -48,7 +50,11 @@ pub(super) fn copy_record(
         Some((old, _)) if !old.admits_import_lines() => {
             return Err(Error::from_busy_container(&old.get_id()));
         }
-        Some((old, _)) if job.is_restore && is_mere_deletion(old, line) => return Ok(None),
+        Some((old, _))
+            if (job.is_restore || old.is_content_withheld()) && is_mere_deletion(old, line) =>
+        {
+            return Ok(None);
+        }
         Some((old, old_relation)) if old.get_container_id().is_some() => {
             let record = adapt_put(Some(old), line)?;
             let relation = record.get_relation().unwrap_or_default();

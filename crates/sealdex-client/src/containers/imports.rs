@@ -7,6 +7,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use sealdex_protocol::limits::{CONTENTION_TIMEOUT, MAX_BATCH_OPERATIONS};
 use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::LabelSelection;
 use sealdex_text::query::Query;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +23,9 @@ use crate::record::relation::{
 };
 use crate::snapshot::HashedRecord;
 use crate::update::Records;
-use crate::{Client, Error, HoldExemption, LabelChange, Restriction, Result};
+use crate::{
+    Client, Condition, Error, HoldExemption, LabelChange, QUARANTINE_LABEL, Restriction, Result,
+};
 
 const CONTAINER_TERMS: [&str; 3] = [IS_CONTAINER, IS_UNEXPANDED, HAS_PENDING_CHANGE];
 
@@ -44,6 +47,8 @@ pub(crate) struct CopiedPart {
     pub containers: ContainerVersions,
     /// The lines that a restore omits, each with its warning.
     pub skipped: Vec<(DocumentHash, String)>,
+    /// For those that would only delete: the ID, and the labels that the stored version lacks.
+    pub missing_labels: Vec<(String, Vec<String>)>,
     /// If there are any, the records are not usable. See [`Client::wait_for_containers`].
     pub busy_ids: Vec<String>,
 }
@@ -101,6 +106,8 @@ impl Client {
                         "{id:?} stays as it is, although the backup records a deletion of or in it"
                     );
                     part.skipped.push((new.hash, warning));
+                    let labels = old.map(|old| new.record.subtract_labels(old)).unwrap_or_default();
+                    part.missing_labels.push((id, labels));
                     continue;
                 };
                 if let Some(old) = old.filter(|old| old.get_role().keeps_members()) {
@@ -111,6 +118,27 @@ impl Client {
             }
         }
         Ok(part)
+    }
+
+    /// Adds those of [`CopiedPart::missing_labels`] that are `protected`, so that what a restore keeps
+    /// is behind the walls of its backup. Returns the IDs of the changed documents.
+    pub(crate) async fn add_protected_labels(
+        &self,
+        missing_labels: Vec<(String, Vec<String>)>,
+        protected: &LabelSelection,
+    ) -> Result<Vec<String>> {
+        let (mut ids, unrestricted) = (Vec::new(), Restriction::default());
+        for (id, mut labels) in missing_labels {
+            labels.retain(|label| label != QUARANTINE_LABEL && protected.contains_label(label));
+            if !labels.is_empty() {
+                let (change, attempt) =
+                    (LabelChange::new(&labels, &[])?, self.begin_attempt(None, None));
+                self.change_labels(&id, change, Condition::default(), &attempt, &unrestricted)
+                    .await?;
+                ids.push(id);
+            }
+        }
+        Ok(ids)
     }
 
     /// Fails if one of the `lines` of an import in batches is the whole of an expanded message.

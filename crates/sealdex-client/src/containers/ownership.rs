@@ -188,9 +188,9 @@ impl ContainerChange {
             if !is_input_stored {
                 *member_count = (live_count + 1).max(*member_count);
             }
-            // A backup has a line for each member, so further ones are those that the cluster had.
-            may_have_deleted_member = (live_count < *member_count
-                || live_count > *member_count && !owner.job.is_restore)
+            // A backup has a line for each member. After an import, members that the cluster had can
+            // make up for a deleted one in the count.
+            may_have_deleted_member = (live_count < *member_count || !owner.job.is_restore)
                 && self.count_matches(select_members(&self.id, &[IS_DELETED])).await? > 0;
         }
         let quarantine = (!is_input_stored && self.pending.stored_count.is_some())

@@ -361,10 +361,14 @@ impl MemberPlan {
                 .added
                 .extend(member.has_unverified_folders.then(|| build_unverified_label(label)));
         }
+        // A user can have added such a label, so only a message that has changed or moved loses one.
+        let may_have_moved = !labels.added.is_empty()
+            || old.is_some_and(|old| old.content_hash != member.content_hash);
         // A message that leaves a folder keeps a wall or a hold on it.
         let is_stale = |label: &&String| {
             let folder = strip_unverified(label);
-            is_folder_label(label)
+            may_have_moved
+                && is_folder_label(label)
                 && !member.folder_labels.is_empty()
                 && !member.folder_labels.iter().any(|own| own == folder)
                 && !self.protected_labels.contains_label(folder)
@@ -385,11 +389,15 @@ impl MemberPlan {
                 && labels.removed.is_empty();
             return (!is_unchanged).then_some(labels);
         }
-        // A copy is in a folder of its own.
+        // A copy is in a folder of its own, but keeps a wall or a hold on the other one.
         let copied = placement.sources.iter().flat_map(|&index| self.iter_own_labels(index));
         labels.added.extend(
             copied
-                .filter(|label| member.folder_labels.is_empty() || !is_folder_label(label))
+                .filter(|label| {
+                    member.folder_labels.is_empty()
+                        || !is_folder_label(label)
+                        || self.protected_labels.contains_label(strip_unverified(label))
+                })
                 .cloned(),
         );
         labels.added.extend(placement.is_quarantined.then(|| crate::QUARANTINE_LABEL.to_owned()));

@@ -208,7 +208,7 @@ impl ConcurrentWrites {
     }
 
     /// Orders this job's lines of the documents with `hashes` after such writes, so that the last wins.
-    pub async fn forget_overwritten_writes(&self, hashes: Vec<DocumentHash>) {
+    pub async fn forget_overwritten_writes(&self, hashes: HashSet<DocumentHash>) {
         let mut writes = self.writes.lock().await;
         for hash in hashes {
             let listed = writes.entry(hash).or_insert_with(|| self.list_earlier_writes(hash));

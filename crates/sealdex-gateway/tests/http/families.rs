@@ -71,10 +71,9 @@ async fn attachment_is_a_document_with_the_envelope_of_its_message() {
     ] {
         let metadata = api.get_metadata(id).await;
         assert_eq!((&metadata["family_id"], &metadata["parent_id"]), (&family_id, &parent_id));
-        assert_eq!(
-            metadata["keywords"],
-            json!(["custodian:ann", "folder:inbox", "folder:client:acme, inc"])
-        );
+        let mut labels: Vec<String> = serde_json::from_value(metadata["keywords"].clone()).unwrap();
+        labels.sort();
+        assert_eq!(labels, ["custodian:ann", "folder:client:acme, inc", "folder:inbox"]);
     }
     assert_eq!(api.search_ids("from:ann date:2031-03-04").await.len(), 3);
     for (body, expected_count) in [

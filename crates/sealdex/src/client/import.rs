@@ -72,7 +72,7 @@ struct Import {
     next_line: u64,
     /// The expected member count of each container that lacked members at the end of its request.
     incomplete_containers: BTreeMap<String, u64>,
-    /// Set if the input may have several batches.
+    /// Set if the input may take several requests.
     parent_key: Option<String>,
     parent_job: Option<u64>,
 }
@@ -99,7 +99,9 @@ pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
         next_line: arguments.start_line,
         incomplete_containers: BTreeMap::new(),
         parent_key: length
-            .is_none_or(|length| length > batch_bytes || matches!(input, Input::Stream(_)))
+            .is_none_or(|length| {
+                length > batch_bytes || partition_count > 1 || matches!(input, Input::Stream(_))
+            })
             .then(|| format!("{:032x}", rand::random::<u128>())),
         parent_job: None,
     };

@@ -140,7 +140,17 @@ impl Chunk {
         }
         let job = (self.import.owner, self.import.list_hold_exemptions());
         let copy = self.import.client.copy_imported_records(&mut records, job, is_last_attempt);
-        let CopiedPart { containers, skipped, busy_ids } = Box::pin(copy).await?;
+        let CopiedPart { containers, skipped, missing_labels, mut busy_ids } =
+            Box::pin(copy).await?;
+        // The last attempt excludes label changes, and the earlier ones have made these.
+        if let Some(source) = self.import.kept_labels.get()
+            && busy_ids.is_empty()
+            && !missing_labels.is_empty()
+            && !is_last_attempt
+        {
+            let (client, protected) = (&self.import.client, source()?.selection);
+            busy_ids = Box::pin(client.add_protected_labels(missing_labels, &protected)).await?;
+        }
         if !busy_ids.is_empty() {
             return Ok(busy_ids);
         }

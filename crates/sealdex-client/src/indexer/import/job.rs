@@ -23,7 +23,7 @@ use crate::holds::HoldTable;
 use crate::jobs::ConcurrentWrites;
 use crate::read::TailLookup;
 use crate::record::Record;
-use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED};
+use crate::record::relation::{IS_CONTAINER, IS_DELETED, IS_UNEXPANDED};
 use crate::snapshot::{CatalogView, HashedRecord};
 use crate::update::hash_document;
 use crate::{Client, ContentCheck, Document, Error, HoldExemption, Job, JobKind, NextStep, Result};
@@ -213,7 +213,11 @@ impl ImportJob {
                 let live = catalog.find_live_documents(&self.client.0.cluster, sealed).await?;
                 Ok(records.into_iter().map(|(hash, _)| hash).chain(live.into_keys()).collect())
             };
-            let stored = self.client.0.snapshots.retry_read(list_stored).await?;
+            let mut stored: HashSet<_> = self.client.0.snapshots.retry_read(list_stored).await?;
+            // A deleted member keeps a record.
+            for record in self.client.read_marked_records(hashes, &[IS_DELETED]).await? {
+                stored.remove(&self.client.0.cluster.keys.hash_document_id(record.get_header().id));
+            }
             writes.forget_overwritten_writes(stored).await;
         }
         Ok(())

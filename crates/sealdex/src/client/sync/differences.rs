@@ -1,6 +1,6 @@
 //! Compares listed files with their entries in batches, and keeps only what differs.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -51,6 +51,8 @@ pub(super) struct Differences {
     pub new_directories: NewDirectories,
     /// The directories with the only marker of another path. Each precedes those under it.
     pub marker_renames: Vec<Rename>,
+    /// The sources of the directories in which a file with a document has stayed.
+    pub unmoved_directories: BTreeSet<String>,
     /// Those markers, and the copied ones.
     pub displaced_markers: Vec<DisplacedMarker>,
     /// The states that unchanged files get unless their directories are lost.
@@ -86,11 +88,16 @@ impl Differences {
                 && (is_writable(&marker.directory)
                     || self.new_directories.contains_directory(&digest_path(&marker.source)))
         });
+        // A marker that has joined other files does not stand for their directory.
+        let has_unmoved_file = |source: &String| {
+            let mut later = self.unmoved_directories.range::<String, _>(source..);
+            later.next().is_some_and(|directory| directory.starts_with(source))
+        };
         self.marker_renames = Vec::from_iter(renamed.map(|marker| Rename {
             old_path: digest_path(&marker.name),
             old_source: Some(marker.name.clone()),
             new_source: marker.source.clone(),
-            is_proven: true,
+            is_proven: !has_unmoved_file(&marker.source),
         }));
         self.displaced_markers = markers;
     }
@@ -142,6 +149,15 @@ impl ListedFile {
         self.entries.iter().filter(move |entry| match has_document {
             true => entry.has_document,
             false => is_file_expected(&entry.state),
+        })
+    }
+
+    /// Whether it is the file of its path's document, and not just an equal one.
+    fn has_stayed(&self) -> bool {
+        self.entries.iter().any(|FileEntry { key, state, has_document, .. }| {
+            let has_no_birth_time = state.birth_time == 0 || self.file.state.birth_time == 0;
+            let is_equal = self.has_recorded_stamp() || self.file.content == key.content;
+            *has_document && (self.file.has_birth_time(state) || has_no_birth_time && is_equal)
         })
     }
 
@@ -199,6 +215,10 @@ impl Comparison {
                     self.differences.record_read_error(session, &listed.file.path, &error.into());
                     continue;
                 }
+            }
+            let directory = &listed.file.directory.source;
+            if !self.differences.unmoved_directories.contains(directory) && listed.has_stayed() {
+                self.differences.unmoved_directories.insert(directory.clone());
             }
             match has_labels && is_unchanged(&listed) {
                 true => self.record_unchanged_file(session, &listed, &mut records),

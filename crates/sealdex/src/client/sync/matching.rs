@@ -378,11 +378,14 @@ impl<'a> Matcher<'a> {
         for (index, entry_index) in self.list_pairs() {
             let (file, entry) = (self.get_file(index), &evidence.entries[entry_index]);
             let is_guess = if file.content != entry.key.content {
-                // Another mailbox can have all messages of a small one, unless that was truncated.
+                // Another mailbox can have all messages of a small one, unless that was truncated
+                // beside a copy that is named after it.
                 let occupant =
                     self.matching.get_occupant(entry_index).map(|own| self.get_file(own));
                 has_other_birth_time(file, entry)
-                    && !occupant.is_some_and(|own| own.has_birth_time(&entry.state))
+                    && !occupant.is_some_and(|own| {
+                        own.has_birth_time(&entry.state) && is_named_after(file, own)
+                    })
             } else if file.length == 0 {
                 entry.presence == Presence::Missing
                     && file.state.modification_time != entry.state.modification_time
@@ -577,6 +580,14 @@ impl<'a> Matcher<'a> {
 /// A move between volumes keeps that time, and an earlier release recorded none.
 pub(super) fn has_modification_time(file: &LocalFile, entry: &KnownEntry) -> bool {
     file.state.modification_time == entry.state.modification_time || entry.state.is_unlisted()
+}
+
+/// Whether `file` is in the directory of `original`, and its name contains that one's stem.
+fn is_named_after(file: &LocalFile, original: &LocalFile) -> bool {
+    let names = file.path.file_name().zip(original.path.file_stem());
+    file.path.parent() == original.path.parent()
+        && names
+            .is_some_and(|(name, stem)| name.to_string_lossy().contains(&*stem.to_string_lossy()))
 }
 
 /// Whether both birth times are known, and differ.

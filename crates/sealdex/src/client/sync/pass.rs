@@ -103,7 +103,10 @@ async fn apply_differences(
     let partitions = unrelated_files.partition(session, evidence, differences).await?;
     if options.sync && attempt == 1 && !differences.is_incomplete {
         let had_documents = |path: &[u64]| {
-            let mut entries = evidence.entries.iter().filter(|entry| entry.document.is_some());
+            let mut entries = evidence
+                .entries
+                .iter()
+                .filter(|entry| entry.document.is_some() || entry.is_tombstone());
             differences.contains_path(path) && entries.any(|entry| entry.path.starts_with(path))
         };
         session.rule_moves.settle_vanished_rules(&session.registry, had_documents).await?;
