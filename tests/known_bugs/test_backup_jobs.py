@@ -33,6 +33,13 @@ class Relay:
         self.listener = socket.create_server(("127.0.0.1", 0))
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
+    def drain_connections(self):
+        """Forward what the sockets of a canceled job have buffered, so that no later limit counts it."""
+        self.remaining_bytes, previous_bytes = 1 << 40, None
+        while previous_bytes != self.remaining_bytes:
+            previous_bytes = self.remaining_bytes
+            time.sleep(1)
+
     def accept_connections(self):
         with contextlib.suppress(OSError):
             while True:
@@ -178,6 +185,7 @@ def test_canceled_jobs_keep_no_snapshot_and_apply_nothing_more(start_with_store,
     assert cluster.get_status()["contents"]["stored_bytes"] == 0
     assert "canceled" in cluster.try_cli("job", "wait", backup_id).stderr
 
+    relay.drain_connections()
     cluster.run_cli("job", "cancel", start_until_stalled(cluster, relay, "restore"))
     document_count = cluster.get_status()["document_count"]
     relay.remaining_bytes = math.inf

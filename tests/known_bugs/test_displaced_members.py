@@ -6,7 +6,6 @@ from harness import check_behavior, known_bug, write_file
 from test_replaced_members import add_archive, build_mailbox
 
 
-@known_bug("deletion-of-displaced-member-is-lost")
 def test_edit_of_a_renumbered_and_deleted_member_is_not_stored(cluster, directory, walled_key):
     path = directory / "a.zip"
     add_archive(cluster, path, {"1.txt": "rebate", "2.txt": "lunch"})
@@ -18,7 +17,6 @@ def test_edit_of_a_renumbered_and_deleted_member_is_not_stored(cluster, director
     check_behavior(not visible_ids, visible_ids)
 
 
-@known_bug("deletion-of-displaced-member-is-lost")
 def test_edited_and_deleted_message_stays_deleted_when_its_mailbox_grows(cluster):
     cluster.upload_file("a.mbox", build_mailbox("rebate prices", "lunch"))
     cluster.upload_file("a.mbox", build_mailbox("rebate", "lunch"))
@@ -29,7 +27,6 @@ def test_edited_and_deleted_message_stays_deleted_when_its_mailbox_grows(cluster
     check_behavior(not revived_ids, revived_ids)
 
 
-@known_bug("replacement-returns-removed-folder-label")
 def test_grown_mailbox_does_not_return_a_removed_folder_label(cluster, directory):
     path = write_file(directory / "a.mbox", build_mailbox("rebate", "lunch"))
     cluster.run_cli("add", path)

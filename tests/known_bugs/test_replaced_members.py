@@ -51,9 +51,16 @@ def test_renumbered_member_does_not_regain_a_removed_label(cluster, directory):
     check_behavior(not visible_ids, visible_ids)
 
 
-@known_bug("deleted-message-returns-under-another-key")
 @pytest.mark.parametrize(
-    "name, host", [("april/a.mbox", "b.example"), ("march/a.mbox", "c.example")]
+    "name, host",
+    [
+        ("april/a.mbox", "b.example"),
+        pytest.param(
+            "march/a.mbox",
+            "c.example",
+            marks=known_bug("deleted-message-returns-under-another-key"),
+        ),
+    ],
 )
 def test_deleted_message_stays_deleted_under_another_key(cluster, name, host):
     cluster.upload_file("a.zip", build_archive({"march/a.mbox": build_mailbox("rebate", "lunch")}))

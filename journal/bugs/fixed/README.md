@@ -291,6 +291,7 @@
 - [A damaged entry of an archive deletes the members of its nested container](files/damaged-entry-deletes-members.md)
 - [A damaged version of a deleted PST item is stored again](files/damaged-pst-item-returns.md)
 - [A deletion by date took a mailbox whose unread messages do not match](files/deletion-ignores-unread-members.md)
+- [A deleted member returns if its ID differed from its key](files/deletion-of-displaced-member-is-lost.md)
 - [Different messages count as equal, and equal ones as different](files/different-messages-count-as-equal.md)
 - [The clause numbers of a DOC were missing without a warning](files/doc-clause-numbers-missing.md)
 - [Text that a DOCX displays outside its runs was not indexed](files/docx-displayed-text-unread.md)
@@ -357,6 +358,7 @@
 - [An attachment that stays in its message escapes its wall](files/remaining-attachment-escapes-wall.md)
 - [A renumbered archive or mailbox gives labels and deletions to other members](files/renumbered-archive-moves-deletions.md)
 - [A replacement removes a `folder:` label that a user gave to a message](files/replacement-removes-given-folder-label.md)
+- [A replacement returns a `folder:` label that an admin removed](files/replacement-returns-removed-folder-label.md)
 - [The retry of an upload was not recognized by a gateway that extracted other text](files/retry-with-other-extraction.md)
 - [A message that was saved as `.txt` had no fields](files/saved-text-message-has-no-fields.md)
 - [Phrases between scanned pages and text pages of a PDF were wrong](files/scan-join-ignores-text-pages.md)

@@ -2,8 +2,8 @@
 
 A model tester found this. **Open.**
 
-**Symptom.** A message is deleted, and an upload or `add --replace` replaces its container. The message is stored again, without a warning, if its
-mailbox has another path in the archive or if it has another `Received` header. `--sync` skips it.
+**Symptom.** A message is deleted, and an upload or `add --replace` replaces its container. The message is stored again, without a warning, if it
+has another `Received` header. `--sync` skips it.
 
 **Cause.** `match_deleted_members` in `containers/matching/mod.rs` omits the keys of messages from `missing_count`, and `accept_deleted_copies` needs
 the same directory and the same hash of the delivery.

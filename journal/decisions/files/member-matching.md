@@ -29,5 +29,5 @@ longer count as an identity.
 
 ## Costs
 
-A replacement or a resumption walks the file once more, without extraction, and holds a summary of each member. A `folder:` label that an admin has
-removed returns at the next replacement. An ID can differ from its entry's name.
+A replacement or a resumption walks the file once more, without extraction, and holds a summary of each member. A protected `folder:` label that an admin
+has removed returns at the next replacement. An ID can differ from its entry's name.

@@ -282,6 +282,17 @@ impl MemberPlan {
         Some(contents)
     }
 
+    /// Returns the bytes of the deleted messages, as far as entries record them.
+    fn list_deleted_messages(&self, view: &RowView) -> HashSet<ContentDigest> {
+        let mut contents = HashSet::default();
+        for (old, details) in self.stored.iter().zip(&self.details) {
+            if old.version.is_none() && parse_message_name(&old.key).is_some() {
+                contents.extend(iter_named_contents(view, &digest_deletion_path(&details.id)));
+            }
+        }
+        contents
+    }
+
     fn match_file(mut self, members: &[MemberSummary], view: Option<&RowView>) -> Self {
         let key_hashes = Vec::from_iter(members.iter().map(|member| hash_member_key(&member.key)));
         let by_hash = HashMap::from_iter(key_hashes.iter().copied().zip(members));
@@ -297,8 +308,15 @@ impl MemberPlan {
             }
         }
         let own_contents = view.and_then(|view| self.list_deleted_contents(view));
+        let own_messages = view.map(|view| self.list_deleted_messages(view)).unwrap_or_default();
         let deletions = members.iter().map(|next| {
-            view.map_or(Deletion::None, |view| find_deletion(view, next, own_contents.as_ref()))
+            let digest = || ContentDigest::from_sha256(&hex::encode(next.content_hash));
+            match view
+                .map_or(Deletion::None, |view| find_deletion(view, next, own_contents.as_ref()))
+            {
+                Deletion::Bytes if own_messages.contains(&digest()) => Deletion::OwnMessage,
+                deletion => deletion,
+            }
         });
         let MemberMatches { decisions, vanished, replaced } =
             match_members(&self.stored, members, &Vec::from_iter(deletions));
@@ -354,23 +372,31 @@ impl MemberPlan {
         let kept = old.iter().flat_map(|old| &old.own_labels).cloned();
         let kept = kept.chain(container_labels.iter().map(|&label| label.to_owned())).collect();
         let mut labels = MemberLabels { kept, ..MemberLabels::default() };
-        for label in member.folder_labels.iter().filter(|label| !labels.kept.contains(label)) {
+        // Users change such labels too, so equal bytes have moved only if they left one folder for another.
+        let is_own =
+            |label: &str| member.folder_labels.iter().any(|own| own == strip_unverified(label));
+        let may_have_moved = old.is_none_or(|old| {
+            old.content_hash != member.content_hash
+                || old.folder_labels.iter().any(|label| !is_own(label))
+                    && member.folder_labels.iter().any(|label| !labels.kept.contains(label))
+        });
+        for label in member.folder_labels.iter().filter(|label| {
+            !labels.kept.contains(label)
+                && (may_have_moved || self.protected_labels.contains_label(label))
+        }) {
             labels.added.push(label.clone());
             // Searches and deletions find the folder, and this further label cancels its grants.
             labels
                 .added
                 .extend(member.has_unverified_folders.then(|| build_unverified_label(label)));
         }
-        // A user can have added such a label, so only a message that has changed or moved loses one.
-        let may_have_moved = !labels.added.is_empty()
-            || old.is_some_and(|old| old.content_hash != member.content_hash);
         // A message that leaves a folder keeps a wall or a hold on it.
         let is_stale = |label: &&String| {
             let folder = strip_unverified(label);
             may_have_moved
                 && is_folder_label(label)
                 && !member.folder_labels.is_empty()
-                && !member.folder_labels.iter().any(|own| own == folder)
+                && !is_own(label)
                 && !self.protected_labels.contains_label(folder)
         };
         labels.removed =

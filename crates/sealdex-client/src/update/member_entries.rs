@@ -15,7 +15,6 @@ use super::request::Records;
 use crate::document::FOLDER_PREFIX;
 use crate::file_entry::{
     StoredEntry, digest_deletion_path, digest_member_path, encode_path_prefix, invert_digest,
-    parse_message_name,
 };
 use crate::record::Record;
 use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, MEMBER_SEPARATOR, Role};
@@ -152,11 +151,10 @@ impl<'a> MemberEntryWriter<'a> {
         self.add_labels(member, CONTAINER_LABELS_ID, &(&(&all - &own) - &recorded), false);
     }
 
-    /// Records which bytes the ID of the deleted `member` had, unless it identifies them itself.
+    /// Records which bytes the ID of the deleted `member` had. That of an edited message is of others.
     fn add_deleted_bytes(&mut self, member: &Record) {
         let id = member.get_id();
-        let Some(hash) = member.get_content_hash().filter(|_| parse_message_name(&id).is_none())
-        else {
+        let Some(hash) = member.get_content_hash() else {
             return;
         };
         let content = invert_digest(ContentDigest::from_sha256(&hex::encode(hash)));

@@ -47,6 +47,8 @@ pub(in crate::containers) enum Deletion {
     Message,
     /// One had its bytes.
     Bytes,
+    /// A message of this container had its bytes.
+    OwnMessage,
 }
 
 #[derive(Clone, Debug)]

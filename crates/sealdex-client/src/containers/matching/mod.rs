@@ -299,7 +299,7 @@ impl<'a> Matcher<'a> {
             self.accept_pairs(pairs, true);
         }
         self.accept_deleted_copies(entries, &deleted_copies, |_, deletion| {
-            deletion == Deletion::Bytes
+            matches!(deletion, Deletion::Bytes | Deletion::OwnMessage)
         });
         for compares_folders in [true, false] {
             let sign = |path, folders: &'a [String]| {
@@ -473,6 +473,14 @@ impl<'a> Matcher<'a> {
                 self.accept_deletion(entry, Some(index));
             }
         }
+        // A message has another key if it was edited before its deletion, or if its mailbox has moved.
+        if deleted.iter().any(|&index| !self.is_claimed[index]) {
+            for entry in &entries {
+                if self.deletions[entry.index] == Deletion::OwnMessage {
+                    self.accept_deletion(entry, None);
+                }
+            }
+        }
         let is_missing = |index: &&usize| {
             !self.is_claimed[**index] && parse_message_name(&self.stored[**index].key).is_none()
         };
@@ -545,6 +553,12 @@ impl<'a> Matcher<'a> {
                     .extend(has_vanished.then_some(index));
             }
         }
+        // The path of a deleted member is unknown if another content has taken its key.
+        let has_displaced_deletion = !is_renumbered
+            && entries.iter().any(|entry| {
+                self.is_deleted_key(&entry.key)
+                    && matches!(self.decisions[entry.index], Some(Decision::Store(_)))
+            });
         for entry in entries {
             let source = moved.get(&entry.index).copied();
             if let Some(decision) = &mut self.decisions[entry.index] {
@@ -564,7 +578,8 @@ impl<'a> Matcher<'a> {
             placement.sources.extend(source);
             // A message is compared by its sender and its date instead.
             let may_be_edited = source.is_none() && entry.summary.version_key.is_none();
-            placement.is_quarantined = has_deleted_key && may_be_edited;
+            placement.is_quarantined = may_be_edited
+                && (has_deleted_key || has_displaced_deletion && placement.key != entry.key);
             let same_path = by_path.get(entry.path).into_iter().flatten();
             if entry.has_identity {
                 placement.sources.extend(same_path);

@@ -1,13 +1,0 @@
-# A deleted member returns if its ID differed from its key
-
-A model tester found this. **Open.**
-
-**Symptom.** A walled member keeps its ID through a renumbering, and is then deleted. `add --sync` stores an edit of its entry, without the label or
-a warning. Likewise an edited message keeps its ID and is deleted, and the next upload of the grown mailbox stores it again. The previous release
-kept both deleted.
-
-**Cause.** The record of a deleted member has only its ID, so `match_members` looks for the deletion under a key that the entry no longer has.
-
-**Proposed fix.** Record the path of a deleted member, and match by that.
-
-**Test.** The first two tests in `tests/known_bugs/test_displaced_members.py`, marked as expected to fail.
