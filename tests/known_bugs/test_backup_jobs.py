@@ -34,7 +34,7 @@ class Relay:
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def drain_connections(self):
-        """Forward what the sockets of a canceled job have buffered, so that no later limit counts it."""
+        """Forward what a canceled job's sockets have buffered, so that no later limit counts it."""
         self.remaining_bytes, previous_bytes = 1 << 40, None
         while previous_bytes != self.remaining_bytes:
             previous_bytes = self.remaining_bytes

@@ -2,6 +2,7 @@
 
 from email.message import EmailMessage
 
+import pytest
 from harness import check_behavior, known_bug, write_file
 from test_replaced_members import add_archive, build_mailbox
 
@@ -38,18 +39,26 @@ def test_grown_mailbox_does_not_return_a_removed_folder_label(cluster, directory
     check_behavior(not visible_ids, visible_ids)
 
 
-@known_bug("deleted-duplicate-takes-stored-attachment")
-def test_renamed_message_keeps_its_attachment_after_a_duplicate_is_deleted(cluster, directory):
+@pytest.mark.parametrize(
+    "is_expanded",
+    [True, pytest.param(False, marks=known_bug("deleted-duplicate-takes-stored-attachment"))],
+)
+def test_renamed_message_keeps_its_attachment_after_a_duplicate_is_deleted(
+    cluster, directory, is_expanded
+):
     message = EmailMessage()
     message["From"], message["To"], message["Subject"] = "a@a.example", "b@b.example", "Note"
     message.set_content("cover")
     message.add_attachment("rebate", filename="prices.txt")
     content = message.as_bytes()
     path, duplicate_path = directory / "first/a.zip", directory / "second/b.zip"
-    add_archive(cluster, path, {"1.eml": content, "a.txt": "lunch"}, "--expand-attachments")
+    options = ["--expand-attachments"] if is_expanded else []
+    add_archive(cluster, path, {"1.eml": content, "a.txt": "lunch"}, *options)
     add_archive(cluster, duplicate_path, {"1.eml": content, "a.txt": "tea"}, "--expand-attachments")
     cluster.run_cli("delete", duplicate_path)
     assert len(cluster.search_ids("rebate")) == 1
-    add_archive(cluster, path, {"2.eml": content, "a.txt": "lunch"}, "--sync")
+    add_archive(
+        cluster, path, {"2.eml": content, "a.txt": "lunch"}, "--sync", "--expand-attachments"
+    )
     assert cluster.search_ids("cover")
     check_behavior(cluster.search_ids("rebate"), "the attachment is deleted")

@@ -249,6 +249,9 @@ impl<'a> Matcher<'a> {
                     let key = [&self.stored[source].key, get_suffix(entry.summary)].concat();
                     let original = self.indexes.get(key.as_str()).copied();
                     is_deleted |= original.is_some_and(|index| self.get_version(index).is_none());
+                    placement.is_same_content |= original
+                        .and_then(|index| self.get_version(index))
+                        .is_some_and(|old| old.content_hash == entry.summary.content_hash);
                     placement.sources.extend(original);
                 }
                 placement.sources.extend(message.stored.iter().chain(&message.sources));
