@@ -40,9 +40,12 @@ impl Client {
         files: Query,
         restriction: &Restriction,
     ) -> Result<Query> {
-        if restriction.is_empty() {
+        // Outdated runs precede containers. They fail every search but the listing of a source.
+        let catalog = self.0.snapshots.get_cached_catalog();
+        if restriction.is_empty() || catalog.runs.iter().any(|run| run.is_outdated()) {
             return Ok(files);
         }
+        drop(catalog);
         let ids = self
             .list_matching_ids(Query::all([files.clone(), Query::from_term(IS_CONTAINER)]))
             .await?;
