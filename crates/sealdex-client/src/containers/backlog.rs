@@ -40,11 +40,12 @@ impl Client {
         &self,
         snapshot: RwLockReadGuard<'_, Snapshot>,
     ) -> Option<u64> {
-        let mut count = snapshot.tail.versions.0.values().flat_map(|(_, record)| record).count();
-        snapshot.tail.visit_matches(&Query::from_term(IS_DELETED), |_, _| count -= 1);
         let (catalog, hidden) = (snapshot.catalog.clone(), snapshot.hidden.clone());
+        let tail = snapshot.tail.capture_indexes();
         drop(snapshot);
 
+        let mut count = tail.iter_hashes().count();
+        tail.visit_matches(&Query::from_term(IS_DELETED), |_, _| count -= 1);
         let marks = self.load_marks(&catalog).await;
         for (run, hidden) in catalog.runs.iter().zip(hidden.iter()) {
             let deleted = match marks.get_run_marks(run) {

@@ -73,6 +73,18 @@ impl Record {
         extra_steps: ExtraSteps,
         find_term: impl Fn(&[u8]) -> Option<bool>,
     ) -> Option<bool> {
+        self.evaluate_any(&[query], extra_steps, find_term, |_| true)
+    }
+
+    /// Like [`Self::evaluate_with_terms`] for the disjunction of `queries`, which share the decoded
+    /// record. A leaf is unknown unless `admit_leaf` accepts it.
+    pub fn evaluate_any(
+        &self,
+        queries: &[&Query],
+        extra_steps: ExtraSteps,
+        find_term: impl Fn(&[u8]) -> Option<bool>,
+        admit_leaf: impl Fn(&Query) -> bool,
+    ) -> Option<bool> {
         let iter_terms = || self.get_header().iter_keywords();
         let terms = LazyCell::new(|| HashSet::from_iter(iter_terms()));
         let details = LazyCell::new(|| self.get_details().unwrap_or_default());
@@ -85,6 +97,9 @@ impl Record {
         });
         let mut search_count = 0;
         let mut evaluate_leaf = |leaf: &Query| {
+            if extra_steps.is_cancelled() || !admit_leaf(leaf) {
+                return None;
+            }
             Some(match leaf {
                 Query::Term(term) if term == HAS_ONE_READING => *has_one_reading,
                 Query::Term(term) => find_term(term.as_bytes()).unwrap_or_else(|| {
@@ -122,6 +137,14 @@ impl Record {
                 Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
             })
         };
-        query.evaluate(&mut evaluate_leaf)
+        let mut result = Some(false);
+        for query in queries {
+            match query.evaluate(&mut evaluate_leaf) {
+                Some(true) => return Some(true),
+                Some(false) => {}
+                None => result = None,
+            }
+        }
+        result
     }
 }

@@ -19,14 +19,12 @@ use super::matches::RunMatches;
 use super::plan::{PlannedSearch, SearchPlan};
 use super::request::PreparedSearch;
 use super::scope::Scope;
-use super::tail::find_tail_candidates;
+use super::tail::TailSearch;
 use super::text::{count_matches, search_text, select_step};
 use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
 use crate::formula::{Condition, convert_query, retain_possible};
-use crate::snapshot::{
-    CapturedSnapshot, CatalogView, HashedRecord, RunView, Snapshots, TailTexts, UpdatedDates,
-};
+use crate::snapshot::{CapturedSnapshot, CatalogView, RunView, Snapshots, TailTexts, UpdatedDates};
 
 /// What all searches of a client share.
 pub(crate) struct SearchContext {
@@ -45,10 +43,26 @@ pub(super) struct SnapshotView {
     pub tail_texts: Option<TailTexts>,
     pub catalog: Arc<CatalogView>,
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
-    pub tail: Vec<HashedRecord>,
+    pub tail: TailSearch,
 }
 
 impl SnapshotView {
+    /// Takes constant time.
+    fn new(snapshot: &CapturedSnapshot, search: &PreparedSearch) -> Self {
+        let CapturedSnapshot { catalog, tail_dates, .. } = snapshot;
+        Self {
+            index: snapshot.index,
+            operation_count: snapshot.operation_count,
+            tail_dates: search
+                .needs_tail_dates()
+                .then(|| Box::new((catalog.clone(), tail_dates.clone()))),
+            tail_texts: search.ranked.as_ref().map(|_| snapshot.tail_texts.clone()),
+            catalog: catalog.clone(),
+            hidden: snapshot.hidden.clone(),
+            tail: TailSearch::new(snapshot.tail.clone()),
+        }
+    }
+
     /// Returns a part of another gateway's snapshot.
     pub fn from_runs(catalog: Arc<CatalogView>, hidden: Arc<Vec<Arc<FixedBitSet>>>) -> Self {
         let (tail_dates, tail_texts, tail) = Default::default();
@@ -155,10 +169,7 @@ impl SearchContext {
             executor.search_groups(&expected, groups, Some(witness_sender)).collect::<Vec<_>>();
         let take_snapshot = async {
             barrier.await?;
-            self.read_snapshot(
-                searches.iter().map(|(search, plan)| (&**search, plan.scope)).collect(),
-            )
-            .await
+            self.read_snapshot(searches.iter().map(|(search, _)| &**search).collect()).await
         };
         let (early, views) = tokio::try_join!(biased; early.map(Ok), take_snapshot)?;
         let catalog = views[0].catalog.clone();
@@ -236,7 +247,7 @@ impl SearchContext {
     ) -> Result<ExecutedSearch> {
         let context = self.clone();
         let shared_search = search.clone();
-        let reading = async move { context.read_snapshot(vec![(&shared_search, scope)]).await };
+        let reading = async move { context.read_snapshot(vec![&shared_search]).await };
         let view = self.snapshots.cluster.run_in_foreground(reading).await?.remove(0);
         view.catalog.load_runs(&self.snapshots.cluster).await?;
         self.execute_alone(search, scope, view, lane).await
@@ -373,44 +384,11 @@ impl SearchContext {
         })
     }
 
-    async fn read_snapshot(
-        &self,
-        searches: Vec<(&PreparedSearch, Scope)>,
-    ) -> Result<Vec<SnapshotView>> {
-        if let [(search @ PreparedSearch { pinned: Some(pinned), .. }, scope)] = searches[..] {
-            let CapturedSnapshot { catalog, tail, .. } = &**pinned;
-            return Ok(vec![SnapshotView {
-                index: pinned.index,
-                operation_count: pinned.operation_count,
-                tail_dates: (pinned.tail_dates.as_ref().filter(|_| search.needs_tail_dates()))
-                    .map(|dates| Box::new((catalog.clone(), dates.clone()))),
-                tail_texts: search.ranked.as_ref().map(|_| pinned.tail_texts.clone()),
-                catalog: catalog.clone(),
-                hidden: pinned.hidden.clone(),
-                tail: find_tail_candidates(
-                    |query, visit| tail.visit_matches(query, visit),
-                    search,
-                    scope,
-                ),
-            }]);
+    async fn read_snapshot(&self, searches: Vec<&PreparedSearch>) -> Result<Vec<SnapshotView>> {
+        if let [search @ PreparedSearch { pinned: Some(pinned), .. }] = searches[..] {
+            return Ok(vec![SnapshotView::new(pinned, search)]);
         }
-        let snapshot = self.snapshots.lock_snapshot().await?;
-        let tail = &snapshot.tail;
-        let views = searches.into_iter().map(|(search, scope)| SnapshotView {
-            index: snapshot.index,
-            operation_count: snapshot.operation_count,
-            tail_dates: search
-                .needs_tail_dates()
-                .then(|| Box::new((snapshot.catalog.clone(), tail.list_updated_dates()))),
-            tail_texts: search.ranked.as_ref().map(|_| tail.texts.clone()),
-            catalog: snapshot.catalog.clone(),
-            hidden: snapshot.hidden.clone(),
-            tail: find_tail_candidates(
-                |query, visit| tail.visit_matches(query, visit),
-                search,
-                scope,
-            ),
-        });
-        Ok(views.collect())
+        let snapshot = CapturedSnapshot::new(&*self.snapshots.lock_snapshot().await?);
+        Ok(searches.into_iter().map(|search| SnapshotView::new(&snapshot, search)).collect())
     }
 }

@@ -166,7 +166,8 @@ pub(super) async fn mask_matches(
     let ExecutedSearch { plan, snapshot, fetched, trace, .. } = executed;
     let SnapshotView { catalog, hidden, tail, .. } = snapshot;
     let other_labels = mask.find_other_labels(plan);
-    let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
+    let tail = tail.get_candidates().iter();
+    let tail = tail.filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
     let tail =
         tail.filter(|hashed| search.includes_hidden || !hashed.record.get_role().is_hidden());
     let tail = tail.cloned().collect();

@@ -91,7 +91,8 @@ impl Client {
         let mut searches = run_blocking(usize::MAX, prepare).await??;
         searches.iter_mut().for_each(|search| (search.page, search.keeps_matches) = (None, true));
         let snapshot = self.pin_searches(&mut searches).await?;
-        let tail_hashes = snapshot.tail.records.list_hashes();
+        let mut tail_hashes = Vec::from_iter(snapshot.tail.iter_hashes());
+        tail_hashes.sort_unstable();
         let (searcher, tail_hashes) = (self.0.searcher.clone(), Arc::<[_]>::from(tail_hashes));
         let sets = futures::stream::iter(searches).map(move |search| {
             let (searcher, tail_hashes) = (searcher.clone(), tail_hashes.clone());
@@ -168,9 +169,7 @@ impl Client {
             snapshots.require_latest_catalog();
             let snapshot = snapshots.retry_read(|| snapshots.lock_snapshot()).await?;
             if snapshots.get_migration_epoch() == epoch {
-                let needs_dates = searches.iter().any(PreparedSearch::needs_tail_dates);
-                let tail_dates = needs_dates.then(|| snapshot.tail.list_updated_dates());
-                return Ok(CapturedSnapshot { tail_dates, ..CapturedSnapshot::new(&snapshot) });
+                return Ok(CapturedSnapshot::new(&snapshot));
             }
         }
     }

@@ -167,7 +167,9 @@ impl Searcher {
         mut pending: PendingSearch,
     ) -> Result<SearchProgress> {
         let fits_foreground = |executed: &mut ExecutedSearch| {
-            self.get_workload(search, &executed.plan, &executed.snapshot.catalog).fits_foreground()
+            let ExecutedSearch { plan, snapshot, .. } = executed;
+            snapshot.tail.try_find_candidates(search, plan.scope)
+                && self.get_workload(search, plan, &snapshot.catalog).fits_foreground()
         };
         // If the search of a wall or of a part has failed, a large search retries it.
         while let Some(executed) = pending.batched.take_if(fits_foreground)
@@ -238,7 +240,11 @@ impl Searcher {
             let search = &search;
             let snapshots = &searcher.context.snapshots;
             // A permit that the busy threads of small searches took or returned would be held idle.
-            let (weight, mut _caller_permit) = (searcher.estimate_weight(search, scope), None);
+            let weight = match &batched {
+                Some(executed) if !executed.snapshot.tail.is_complete() => MAX_WEIGHT,
+                _ => searcher.estimate_weight(search, scope),
+            };
+            let mut _caller_permit = None;
             if let Some(limit) = &search.caller_limit {
                 _caller_permit = Some(limit.acquire_permit(weight, "this caller").await?);
             }
@@ -272,6 +278,7 @@ impl Searcher {
         prefetched: Option<Arc<Division>>,
         lane: Lane,
     ) -> Result<ScopeOutcome> {
+        executed.snapshot.tail.find_candidates(search, executed.plan.scope).await?;
         let (keys, catalog) = (&self.context.snapshots.cluster.keys, &executed.snapshot.catalog);
         if !executed.plan.text.is_empty() {
             search.check_prefix_lengths(catalog.stored_document_count)?;

@@ -19,8 +19,7 @@ pub struct CapturedSnapshot {
     pub(crate) hidden: Arc<Vec<Arc<FixedBitSet>>>,
     pub(crate) tail: CapturedTail,
     pub(crate) tail_texts: TailTexts,
-    /// Only for a page in date order.
-    pub(crate) tail_dates: Option<UpdatedDates>,
+    pub(crate) tail_dates: UpdatedDates,
     /// A scan that makes the servers keep the records and contents.
     pub(crate) session: Option<Arc<SessionGuard>>,
 }
@@ -34,7 +33,7 @@ impl CapturedSnapshot {
             hidden: snapshot.hidden.clone(),
             tail: snapshot.tail.capture_indexes(),
             tail_texts: snapshot.tail.texts.clone(),
-            tail_dates: None,
+            tail_dates: snapshot.tail.dates.clone(),
             session: None,
         }
     }

@@ -1,8 +1,8 @@
 //! When each document got its date. Tables store that, so that a page in date order can leave out what
 //! an earlier page may have listed under another date.
 
-use foldhash::HashMap;
 use itertools::Itertools;
+use rpds::HashTrieMapSync;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::DocumentDate;
 
@@ -46,9 +46,9 @@ impl DateStamp {
 /// The date and the stamp of a document's live version in a run.
 pub(crate) type StampedDate = (Option<DocumentDate>, DateStamp);
 
-/// For each document of some updates, what they do to its date.
+/// For each document of some updates, what they do to its date. A clone takes constant time.
 #[derive(Clone, Default)]
-pub(crate) struct UpdatedDates(HashMap<DocumentHash, UpdatedDate>);
+pub(crate) struct UpdatedDates(HashTrieMapSync<DocumentHash, UpdatedDate>);
 
 #[derive(Clone)]
 struct UpdatedDate {
@@ -63,19 +63,22 @@ struct UpdatedDate {
 impl UpdatedDates {
     /// `updates` ascend by index.
     pub fn new(updates: &[(u64, LoggedUpdate)]) -> Self {
-        let mut dates = HashMap::default();
-        for &(index, ref update) in updates {
-            // No snapshot has the state between two operations of an update.
-            for operation in update.operations.iter().rev().unique_by(|last| last.get_hash()) {
-                let date = operation.record.as_ref().map(|record| record.upgrade().get_date());
-                let first = UpdatedDate { date, index, is_first: true };
-                let updated = dates.entry(operation.get_hash()).or_insert(first);
-                if updated.date != date {
-                    *updated = UpdatedDate { date, index, is_first: false };
-                }
+        let mut dates = Self::default();
+        updates.iter().for_each(|(index, update)| dates.apply_update(*index, update));
+        dates
+    }
+
+    /// `index` is above that of each earlier update.
+    pub(super) fn apply_update(&mut self, index: u64, update: &LoggedUpdate) {
+        // No snapshot has the state between two operations of an update.
+        for operation in update.operations.iter().rev().unique_by(|last| last.get_hash()) {
+            let date = operation.record.as_ref().map(|record| record.upgrade().get_date());
+            let previous = self.0.get(&operation.get_hash());
+            if previous.is_none_or(|previous| previous.date != date) {
+                let updated = UpdatedDate { date, index, is_first: previous.is_none() };
+                self.0.insert_mut(operation.get_hash(), updated);
             }
         }
-        Self(dates)
     }
 
     /// Returns the stamp of a version with `hash` and `date` that replaces the `former` one in a

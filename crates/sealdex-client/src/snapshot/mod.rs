@@ -61,6 +61,8 @@ pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 use sealdex_transport::waits::{WaitReason, begin_wait};
 use table_store::TableStore;
+pub(crate) use tail::CapturedTail;
+pub(crate) use tail_index::TailCandidate;
 pub(crate) use tail_records::TailRecords;
 pub(crate) use tail_texts::{TailText, TailTexts};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};

@@ -1,16 +1,17 @@
 //! The updates that are not sealed yet, and the search among their documents.
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use parking_lot::Mutex;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::date_stamps::UpdatedDates;
 use super::rows::TailRows;
-use super::tail_index::{MAX_INDEX_WEIGHT, Put, TailIndex};
+use super::tail_index::{MAX_INDEX_WEIGHT, Put, TailCandidate, TailIndex};
 use super::tail_records::TailRecords;
 use super::tail_texts::TailTexts;
 use super::updates::{LatestVersions, LoggedUpdate, list_rows};
@@ -28,35 +29,64 @@ pub(crate) struct Tail {
     records: Mutex<TailRecords>,
     pub rows: TailRows,
     pub texts: TailTexts,
+    pub dates: UpdatedDates,
     /// Together they hold every put of `updates`, in order. None is empty.
-    indexes: Vec<Arc<TailIndex>>,
+    indexes: Arc<Vec<Arc<TailIndex>>>,
+    /// The [`Put::superseding_index`] of each live document.
+    superseding_indexes: HashMap<DocumentHash, Arc<AtomicU64>>,
     hasher: RandomState,
     /// For each earlier analyzer version, the index of the last of `updates` that puts a document of it.
     pub(super) last_outdated_indexes: BTreeMap<u8, u64>,
 }
 
-/// The documents of a [`Tail`] at one index.
+/// The documents of a [`Tail`] at one index. Only this can be searched, so that no search holds the
+/// snapshot's lock (`journal/decisions/search/tail-outside-the-lock.md`).
+#[derive(Clone)]
 pub(crate) struct CapturedTail {
-    pub records: TailRecords,
-    indexes: Vec<Arc<TailIndex>>,
+    indexes: Arc<Vec<Arc<TailIndex>>>,
     hasher: RandomState,
+    /// That of the last update.
+    log_index: u64,
 }
 
 impl CapturedTail {
-    /// See [`Tail::visit_matches`].
+    /// Returns the number of parts, each of which has at most [`MAX_INDEX_WEIGHT`] pairs or one put.
+    pub fn count_parts(&self) -> usize {
+        self.indexes.len()
+    }
+
+    /// Iterates over the puts of one part that may match `query`, superseded ones included.
+    pub fn iter_candidates<'a>(
+        &'a self,
+        part_index: usize,
+        query: &Query,
+    ) -> impl Iterator<Item = TailCandidate<'a>> + use<'a> {
+        self.indexes[part_index].iter_candidates(&self.hasher, query)
+    }
+
+    /// Whether `candidate` is the version of its document at this capture.
+    pub fn is_live(&self, candidate: TailCandidate) -> bool {
+        candidate.get_put().is_live(self.log_index)
+    }
+
+    /// Calls `on_match` with the hash and the upgraded record of each document that matches `query`.
+    /// It has no step limit, so `query` must not be a user's.
     pub fn visit_matches(&self, query: &Query, mut on_match: impl FnMut(DocumentHash, &Record)) {
-        // Two updates can put the same allocation.
-        let mut visited = HashSet::default();
-        for index in &self.indexes {
-            index.find_matches(&self.hasher, query, |put| {
-                let latest = self.records.get_version(put.hash).flatten();
-                if latest.is_some_and(|record| record.0.as_ptr().addr() == put.logged_address)
-                    && visited.insert(put.hash)
-                {
-                    on_match(put.hash, &put.record);
-                }
-            });
+        for candidate in (0..self.count_parts()).flat_map(|part| self.iter_candidates(part, query))
+        {
+            let record = candidate.get_record();
+            if record.matches_with(query, |term| Some(candidate.has_term(term)))
+                && self.is_live(candidate)
+            {
+                on_match(candidate.get_hash(), record);
+            }
         }
+    }
+
+    /// Iterates over the hashes of the live documents.
+    pub fn iter_hashes(&self) -> impl Iterator<Item = DocumentHash> {
+        let puts = self.indexes.iter().flat_map(|index| &index.puts);
+        puts.filter(|put| put.is_live(self.log_index)).map(|put| put.hash)
     }
 }
 
@@ -65,12 +95,17 @@ impl Tail {
         let (mut puts, mut weight) = (Vec::new(), 0);
         for &(log_index, ref update) in &updates {
             self.versions.apply_update(log_index, update);
+            self.dates.apply_update(log_index, update);
             for operation in &update.operations {
+                if let Some(previous) = self.superseding_indexes.remove(&operation.get_hash()) {
+                    previous.store(log_index, Ordering::Relaxed);
+                }
                 let Some(record) = &operation.record else {
                     self.texts.apply_write(log_index, operation.get_hash(), None);
                     continue;
                 };
                 let put = Put::new(log_index, operation.get_hash(), record);
+                self.superseding_indexes.insert(put.hash, put.superseding_index.clone());
                 self.texts.apply_write(log_index, put.hash, Some(&put.record));
                 if record.is_outdated() {
                     self.last_outdated_indexes.insert(record.get_analyzer_version(), log_index);
@@ -89,16 +124,18 @@ impl Tail {
     }
 
     fn append_index(&mut self, mut puts: Vec<Put>, mut weight: usize) {
-        while let Some(previous) = self.indexes.pop_if(|previous| {
+        if puts.is_empty() {
+            return;
+        }
+        let indexes = Arc::make_mut(&mut self.indexes);
+        while let Some(previous) = indexes.pop_if(|previous| {
             previous.weight <= MERGE_RATIO * weight && previous.weight + weight <= MAX_INDEX_WEIGHT
         }) {
             weight += previous.weight;
             let previous = Arc::try_unwrap(previous);
             puts.splice(..0, previous.map_or_else(|shared| shared.puts.clone(), |own| own.puts));
         }
-        if !puts.is_empty() {
-            self.indexes.push(TailIndex::build(&self.hasher, puts).into());
-        }
+        indexes.push(TailIndex::build(&self.hasher, puts).into());
     }
 
     /// Removes the `sealed_count` oldest updates. At most one index is rebuilt.
@@ -110,16 +147,19 @@ impl Tail {
         let records = std::mem::take(self.records.get_mut());
         let texts = self.texts.remove_sealed(sealed_index);
         self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
+        self.superseding_indexes.retain(|hash, _| self.versions.0.contains_key(hash));
+        let dates = std::mem::replace(&mut self.dates, UpdatedDates::new(&self.updates));
         let is_sealed = |put: &Put| put.log_index <= sealed_index;
-        let removed_count = self.indexes.partition_point(|index| is_sealed(&index.puts[0]));
-        let removed = Vec::from_iter(self.indexes.drain(..removed_count));
+        let indexes = Arc::make_mut(&mut self.indexes);
+        let removed_count = indexes.partition_point(|index| is_sealed(&index.puts[0]));
+        let removed = Vec::from_iter(indexes.drain(..removed_count));
         if let Some(TailIndex { puts, .. }) = removed.last().map(Arc::as_ref)
             && let kept = puts[puts.partition_point(is_sealed)..].to_vec()
             && !kept.is_empty()
         {
-            self.indexes.insert(0, TailIndex::build(&self.hasher, kept).into());
+            indexes.insert(0, TailIndex::build(&self.hasher, kept).into());
         }
-        tokio::task::spawn_blocking(move || drop((sealed_updates, removed, texts, records)));
+        tokio::task::spawn_blocking(move || drop((sealed_updates, removed, texts, dates, records)));
     }
 
     /// Returns the content of `versions`, in amortized logarithmic time for each new write.
@@ -129,20 +169,10 @@ impl Tail {
         records.clone()
     }
 
-    pub(super) fn capture_indexes(&self) -> CapturedTail {
-        let (indexes, hasher) = (self.indexes.clone(), self.hasher.clone());
-        CapturedTail { records: self.capture_records(), indexes, hasher }
-    }
-
-    /// Calls `on_match` with the hash and the upgraded record of each document that matches `query`.
-    pub fn visit_matches(&self, query: &Query, mut on_match: impl FnMut(DocumentHash, &Record)) {
-        for index in &self.indexes {
-            index.find_matches(&self.hasher, query, |put| {
-                if self.is_latest(put) {
-                    on_match(put.hash, &put.record);
-                }
-            });
-        }
+    /// Takes constant time.
+    pub fn capture_indexes(&self) -> CapturedTail {
+        let log_index = self.updates.last().map_or(0, |(log_index, _)| *log_index);
+        CapturedTail { indexes: self.indexes.clone(), hasher: self.hasher.clone(), log_index }
     }
 
     /// Iterates over the record of every put, superseded ones included.
@@ -152,24 +182,15 @@ impl Tail {
     }
 
     /// Returns the updates before `end_index` that were not refused, by their index.
-    pub fn copy_updates(&self, end_index: u64) -> foldhash::HashMap<u64, LoggedUpdate> {
+    pub fn copy_updates(&self, end_index: u64) -> HashMap<u64, LoggedUpdate> {
         let updates = self.updates.iter().take_while(|(index, _)| *index < end_index);
         updates.filter(|(_, update)| !update.operations.is_empty()).cloned().collect()
-    }
-
-    pub fn list_updated_dates(&self) -> UpdatedDates {
-        UpdatedDates::new(&self.updates)
     }
 
     /// Returns the documents that conditional updates wrote.
     pub fn iter_conditional_writes(&self) -> impl Iterator<Item = DocumentHash> {
         let updates = self.updates.iter().filter(|(_, update)| update.guard.is_some());
         updates.flat_map(|(_, update)| &update.operations).map(|operation| operation.get_hash())
-    }
-
-    fn is_latest(&self, put: &Put) -> bool {
-        let (log_index, Some(record)) = &self.versions.0[&put.hash] else { return false };
-        *log_index == put.log_index && record.0.as_ptr().addr() == put.logged_address
     }
 }
 
@@ -248,6 +269,8 @@ mod tests {
             (&mut StdRng::seed_from_u64(1), Tail::default(), Model::new());
         let (mut max_index_count, mut match_count) = (0, 0);
         for step in 0..150 {
+            // The searches read this capture after the step's updates and its seal.
+            let (captured, captured_model) = (tail.capture_indexes(), model.clone());
             let updates = (2 * step..2 * step + 2)
                 .map(|index| (index, generate_update(rng, &mut model, index)));
             tail.append_updates(updates.collect());
@@ -262,9 +285,10 @@ mod tests {
                 let (excluded, mut ids) = (draw_keywords(rng, 0..3), Vec::new());
                 let find_any = |group: &Vec<_>| Query::any(group.iter().cloned().map(Query::Term));
                 let query = Query::all(groups.iter().map(find_any).chain([!find_any(&excluded)]));
-                tail.visit_matches(&query, |_, record| ids.push(record.get_header().id.to_vec()));
+                captured
+                    .visit_matches(&query, |_, record| ids.push(record.get_header().id.to_vec()));
                 ids.sort();
-                let expected = model.iter().filter(|(_, (_, keywords))| {
+                let expected = captured_model.iter().filter(|(_, (_, keywords))| {
                     let has_any = |group: &Vec<_>| group.iter().any(|word| keywords.contains(word));
                     groups.iter().all(has_any) && !has_any(&excluded)
                 });

@@ -4,8 +4,11 @@
 //! keyword hash, with no allocation for each keyword (`journal/decisions/search/tail-index.md`).
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::RandomState;
+use itertools::Either;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use smallvec::SmallVec;
@@ -20,10 +23,21 @@ pub(super) const MAX_INDEX_WEIGHT: usize = u16::MAX as usize;
 pub(super) struct Put {
     pub log_index: u64,
     pub hash: DocumentHash,
-    /// The address of the logged record. One update can put a document twice, even with equal records.
-    pub logged_address: usize,
+    /// The log index of the document's next write, which may be in the same update, or `u64::MAX`.
+    /// The snapshot's lock orders its store before each capture that includes that write.
+    pub superseding_index: Arc<AtomicU64>,
+    /// The labels and dates of `record`.
+    label_count: u32,
     /// Upgraded to the current format.
     pub record: Record,
+}
+
+/// A put that may match a query.
+#[derive(Clone, Copy)]
+pub(crate) struct TailCandidate<'a> {
+    index: &'a TailIndex,
+    hasher: &'a RandomState,
+    put_index: u16,
 }
 
 #[derive(Clone, Copy)]
@@ -55,11 +69,46 @@ struct Posting {
 
 impl Put {
     pub fn new(log_index: u64, hash: DocumentHash, logged: &Record) -> Self {
-        Self { log_index, hash, logged_address: logged.0.as_ptr().addr(), record: logged.upgrade() }
+        let record = logged.upgrade();
+        let label_count = match record.get_details() {
+            Some(details) => (details.labels.len() + details.dates.len()) as u32,
+            None => record.get_header().keyword_count,
+        };
+        Self { log_index, hash, superseding_index: Arc::new(u64::MAX.into()), label_count, record }
+    }
+
+    /// Whether this is the document's version after the update at `log_index`, which is not before it.
+    pub fn is_live(&self, log_index: u64) -> bool {
+        self.superseding_index.load(Ordering::Relaxed) > log_index
     }
 
     pub fn get_weight(&self) -> usize {
         1 + self.record.get_header().keyword_count as usize
+    }
+}
+
+impl<'a> TailCandidate<'a> {
+    pub(super) fn get_put(self) -> &'a Put {
+        &self.index.puts[usize::from(self.put_index)]
+    }
+
+    pub fn get_hash(self) -> DocumentHash {
+        self.get_put().hash
+    }
+
+    /// Returns the record in the current format.
+    pub fn get_record(self) -> &'a Record {
+        &self.get_put().record
+    }
+
+    /// Returns the number of the record's labels and dates.
+    pub fn count_labels(self) -> u32 {
+        self.get_put().label_count
+    }
+
+    /// Whether the record has the index term `term`. It does not scan the record.
+    pub fn has_term(self, term: &[u8]) -> bool {
+        self.index.has_keyword(self.put_index, HashedKeyword::new(self.hasher, term))
     }
 }
 
@@ -102,27 +151,27 @@ impl TailIndex {
         Self { puts, weight, bucket_starts, postings }
     }
 
-    /// Calls `on_put` for each put that matches `query`.
-    pub fn find_matches(&self, hasher: &RandomState, query: &Query, mut on_put: impl FnMut(&Put)) {
-        let test_put = |put_index: u16| {
-            let put = &self.puts[usize::from(put_index)];
-            let find_term =
-                |term: &[u8]| Some(self.has_keyword(put_index, HashedKeyword::new(hasher, term)));
-            if put.record.matches_with(query, find_term) {
-                on_put(put);
+    /// Iterates in order over puts that include every match of `query`.
+    pub fn iter_candidates<'a>(
+        &'a self,
+        hasher: &'a RandomState,
+        query: &Query,
+    ) -> impl Iterator<Item = TailCandidate<'a>> + use<'a> {
+        let is_selective = |buckets: &Buckets| count_postings(buckets) < self.puts.len();
+        let put_indexes = match self.select_buckets(hasher, query).filter(is_selective) {
+            None => Either::Left(0..self.puts.len() as u16),
+            Some(buckets) => {
+                let postings = buckets.iter().copied().flatten();
+                let mut put_indexes: SmallVec<[u16; 64]> =
+                    postings.map(|posting| posting.put_index).collect();
+                if buckets.len() > 1 {
+                    put_indexes.sort_unstable();
+                }
+                put_indexes.dedup();
+                Either::Right(put_indexes.into_iter())
             }
         };
-        let Some(buckets) = self.select_buckets(hasher, query) else {
-            return (0..self.puts.len() as u16).for_each(test_put);
-        };
-        let postings = buckets.iter().copied().flatten();
-        let mut candidates: SmallVec<[u16; 64]> =
-            postings.map(|posting| posting.put_index).collect();
-        if buckets.len() > 1 {
-            candidates.sort_unstable();
-        }
-        candidates.dedup();
-        candidates.into_iter().for_each(test_put);
+        put_indexes.map(move |put_index| TailCandidate { index: self, hasher, put_index })
     }
 
     /// Returns the smallest buckets that cover `query`, or `None` if its terms do not bound it.
@@ -132,10 +181,7 @@ impl TailIndex {
             Query::Term(term) => {
                 Some([self.get_bucket(HashedKeyword::new(hasher, term.as_bytes()))].into())
             }
-            Query::All(parts) => parts
-                .iter()
-                .filter_map(select)
-                .min_by_key(|buckets| buckets.iter().map(|bucket| bucket.len()).sum::<usize>()),
+            Query::All(parts) => parts.iter().filter_map(select).min_by_key(count_postings),
             Query::Any(parts) => parts.iter().try_fold(Buckets::new(), |mut buckets, part| {
                 buckets.extend(select(part)?);
                 Some(buckets)
@@ -163,4 +209,8 @@ impl TailIndex {
         posting.fingerprint == keyword.hash as u16
             && get_record().get_keyword(posting.keyword_offset) == keyword.bytes
     }
+}
+
+fn count_postings(buckets: &Buckets) -> usize {
+    buckets.iter().map(|bucket| bucket.len()).sum()
 }

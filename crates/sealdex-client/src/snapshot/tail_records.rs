@@ -47,14 +47,6 @@ impl TailRecords {
         self.layers.iter().rev().find_map(|layer| layer.get(&hash)).map(Option::as_ref)
     }
 
-    /// Returns the ascending hashes of the documents that the tail writes.
-    pub fn list_hashes(&self) -> Vec<DocumentHash> {
-        let mut hashes = Vec::from_iter(self.layers.iter().flat_map(|layer| layer.keys().copied()));
-        hashes.sort_unstable();
-        hashes.dedup();
-        hashes
-    }
-
     /// Iterates in any order over the records of the live documents.
     pub fn iter_records(&self) -> impl Iterator<Item = &Record> {
         self.layers.iter().enumerate().flat_map(move |(index, layer)| {

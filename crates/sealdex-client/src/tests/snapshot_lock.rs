@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use sealdex_protocol::message::Request;
 use sealdex_text::query::parse_query;
@@ -30,6 +31,62 @@ async fn reads_overtake_the_proximity_checks_of_unsealed_documents() {
     tokio::select! {
         result = client.search(request) => panic!("the checks ended first: {:?}", result.err()),
         () = other_requests => {}
+    }
+}
+
+/// Puts 3,000 documents of 50 labels, which fill several indexes of the tail.
+async fn put_labeled_documents(client: &Client) {
+    let labels = (0..48).map(|index| format!("label{index}:x")).join(" ");
+    let documents = (0..3000).map(|number| {
+        let labels = format!("{labels} amount:{number} third{}", number % 3);
+        Operation::Put(create_document(&format!("d{number}"), &labels))
+    });
+    client.apply_batch(documents.collect(), None).await.unwrap();
+}
+
+fn build_field_search(field_count: usize) -> SearchRequest {
+    let terms = (0..field_count).map(|index| format!("absent{index}:*")).join(" OR ");
+    SearchRequest { query: Some(parse_query(&terms).unwrap()), ..SearchRequest::default() }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_overtake_the_field_tests_of_unsealed_documents() {
+    let (_servers, client) = start_cluster(1).await;
+    put_labeled_documents(&client).await;
+    let searches = client.search_many((0..256).map(|_| build_field_search(30))).unwrap();
+    let mut batched = tokio::spawn(searches.try_for_each(async |_| Ok(())));
+    let other_requests = async {
+        for number in 1..=5 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            client.put_document(create_document(&format!("n{number}"), "new")).await.unwrap();
+            assert_eq!(search_ids(&client, "new").await.len(), number);
+        }
+    };
+    tokio::select! {
+        result = &mut batched => panic!("the batched searches ended first: {result:?}"),
+        result = client.search(build_field_search(4000)) => {
+            panic!("the large search ended first: {:?}", result.err())
+        }
+        () = other_requests => batched.abort(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tail_search_that_exceeds_its_steps_has_each_visible_match_once() {
+    let (_servers, client) = start_cluster(1).await;
+    put_labeled_documents(&client).await;
+    client.delete_document("d2998").await.unwrap();
+    // The steps suffice for the first, and run out in a different index for each of the others.
+    for absent_term_count in [20, 33, 50, 120] {
+        let absent = (0..absent_term_count).map(|index| format!("absent{index}")).join(" OR ");
+        let request = SearchRequest {
+            query: Some(parse_query(&format!("{absent} OR label7:x")).unwrap()),
+            restriction: Restriction::new(&[], &["third0".into()]).unwrap(),
+            ..SearchRequest::default()
+        };
+        let expected = (0..3000).filter(|number| number % 3 != 0 && *number != 2998);
+        let expected = BTreeSet::from_iter(expected.map(|number| format!("d{number}")));
+        assert_eq!(collect_matches(&client, request).await, expected);
     }
 }
 

@@ -43,7 +43,7 @@ pub enum ExtraSteps<'a> {
 
 impl ExtraSteps<'_> {
     /// Whether nobody waits for the result, so that spans may be omitted.
-    pub(super) fn is_cancelled(self) -> bool {
+    pub fn is_cancelled(self) -> bool {
         matches!(self, Self::Shared(budget, _) if budget.is_cancelled.load(Ordering::Relaxed))
     }
 

@@ -13,7 +13,7 @@ use crate::search::batch::SnapshotView;
 use crate::search::mask::Mask;
 use crate::search::request::PreparedSearch;
 use crate::search::scope::Scope;
-use crate::search::tail::create_wall_test;
+use crate::search::tail::WallTest;
 use crate::snapshot::{RunTable, TailText, TailTexts, get_hash_prefix};
 
 /// The unit tests have small collections, which must be sampled too.
@@ -159,8 +159,8 @@ fn list_tail_texts<'a>(
     texts.retain(|(_, text)| query.requirement.is_satisfied_by(&text.record));
     let mut denied = search.restriction.iter_denied().peekable();
     if !texts.is_empty() && denied.peek().is_some() {
-        let is_denied = create_wall_test(denied);
-        texts.retain(|(_, text)| !is_denied(&text.record));
+        let walls = WallTest::new(denied);
+        texts.retain(|(_, text)| !walls.covers_record(&text.record));
     }
     texts.retain(|(_, text)| {
         (search.includes_hidden || !text.record.get_role().is_hidden())
