@@ -1,9 +1,9 @@
 //! Decides which fragments the servers that lack one should get, and stores those.
 //!
-//! Gateways give every server that is up a fragment of every durable object that is 15 s old. They
-//! authenticate the object and compute the fragment themselves, so the new layout needs no
-//! verification. It replaces the old one in one command, and only if it is durable. `status` has
-//! the remaining objects and their bytes under `rebalancing`.
+//! Gateways give every server that is up a fragment of every durable object that is 15 s old, unless a
+//! seal or packing is about to replace it. They authenticate the object and compute the fragment
+//! themselves, so the new layout needs no verification. It replaces the old one in one command, and only
+//! if it is durable. `status` has the remaining objects and their bytes under `rebalancing`.
 //!
 //! | The server | Gets | Transfers per byte, with 40 servers |
 //! |---|---|---|

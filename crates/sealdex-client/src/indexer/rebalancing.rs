@@ -1,5 +1,6 @@
 //! Finds the objects of which a server lacks its fragment, and rebalances them at a bounded rate.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use sealdex_protocol::ObjectId;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::state::ClusterState;
 use sealdex_replica::FailedServers;
 use sealdex_storage::rebalancing::iter_missing_holders;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -14,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Indexer;
 use crate::Result;
 use crate::cluster::run_blocking;
+use crate::packs::list_transient_packs;
 
 /// The time between two passes, and the least age of an object. Most new objects are soon replaced.
 const PASS_INTERVAL: Duration = Duration::from_secs(15);
@@ -24,6 +27,24 @@ const BATCH_BYTES: u64 = 8 << 20;
 const MIN_OBJECT_BYTES: u64 = 1 << 20;
 
 impl Indexer {
+    /// Returns the ID and the length of each durable object that a server lacks a fragment of, unless a
+    /// seal or packing is about to replace it. Visits every object.
+    pub(crate) fn list_pending_objects(state: &ClusterState) -> Vec<(ObjectId, u64)> {
+        let uploads = state.sessions.iter().filter(|(_, session)| session.task == Task::Upload);
+        let upload_sessions = Vec::from_iter(uploads.clone().map(|(&id, _)| id));
+        let (packs, boundaries) = (&state.added.packs, state.list_pack_boundaries());
+        let mut transient: HashSet<ObjectId> =
+            HashSet::from_iter(list_transient_packs(packs, &boundaries, &upload_sessions));
+        transient.extend(uploads.flat_map(|(_, session)| &session.pinned_objects));
+        transient.extend(state.tail.iter().flat_map(|entry| &entry.records.objects));
+        let membership = &state.membership;
+        let selected = state.objects.select_objects(|layout| {
+            membership.is_durable(layout)
+                && iter_missing_holders(membership, layout).next().is_some()
+        });
+        selected.filter(|(id, _)| !transient.contains(id)).collect()
+    }
+
     pub(super) async fn run_rebalancing(self: Arc<Self>) {
         loop {
             let earlier = self.cluster.read_state(|state| state.objects.clone());
@@ -40,14 +61,10 @@ impl Indexer {
         &self,
         is_selected: impl Fn(ObjectId) -> bool + Send + 'static,
     ) -> Result<()> {
-        let (objects, membership) =
-            self.cluster.read_state(|state| (state.objects.clone(), state.membership.clone()));
+        let state = self.cluster.read_state(ClusterState::clone);
         let list_pending = move || {
-            let selected = objects.select_objects(|layout| {
-                iter_missing_holders(&membership, layout).next().is_some()
-            });
-            let mut pending =
-                Vec::from_iter(selected.map(|(id, _)| id).filter(|&id| is_selected(id)));
+            let ids = Self::list_pending_objects(&state).into_iter().map(|(id, _)| id);
+            let mut pending = Vec::from_iter(ids.filter(|&id| is_selected(id)));
             // Gateways divide the work by taking it in different orders.
             pending.shuffle(&mut rand::rng());
             pending

@@ -52,7 +52,7 @@ mod writer;
 pub(crate) use encoding::{FRAME_BYTES, PackedContent};
 pub(crate) use inline_contents::InlineContents;
 pub(crate) use live_set::{LiveSet, LiveSetBuilder};
-pub(crate) use policy::{CollectionScope, plan_collection, plan_packing};
+pub(crate) use policy::{CollectionScope, list_transient_packs, plan_collection, plan_packing};
 pub(crate) use reader::PackReader;
 pub(crate) use record_uploads::{check_addresses, select_uploads};
 pub(crate) use repacking::rewrite_packs;

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use itertools::Itertools;
-use sealdex_protocol::SessionId;
 use sealdex_protocol::limits::OBJECT_BYTES;
 use sealdex_protocol::pack::{Address, Pack};
+use sealdex_protocol::state::PackTable;
+use sealdex_protocol::{ObjectId, SessionId};
 
 use super::directory::MAX_RANGE_BYTES;
 use super::live_set::LiveSize;
@@ -104,6 +105,23 @@ pub(crate) fn plan_packing<'a>(
     plans
 }
 
+/// Returns the objects of the small packs that packing will replace: those that are due, and those
+/// that the packs of one of the ascending `upload_sessions` will join.
+pub(crate) fn list_transient_packs(
+    packs: &PackTable,
+    boundaries: &[SessionId],
+    upload_sessions: &[SessionId],
+) -> Vec<ObjectId> {
+    let mut intervals = plan_packing(packs.iter_packs(), boundaries);
+    let large = packs.iter_packs().filter(|pack| get_tier(pack) == Tier::Large);
+    let bounds = large.flat_map(|pack| [pack.interval.start, pack.interval.end]);
+    let gaps = [Address::MIN].into_iter().chain(bounds).chain([Address::MAX]).tuples();
+    let growing = gaps.filter(|&(start, end)| spans_boundary(upload_sessions, start, end));
+    intervals.extend(growing.map(|(start, end)| start..end));
+    let transient = intervals.into_iter().flat_map(|interval| packs.iter_overlapping(interval));
+    transient.map(|pack| pack.object).collect()
+}
+
 /// Returns the intervals to rewrite with the dead bytes of each, and the dead bytes of the other
 /// `packs`. A pack without a size is skipped. `boundaries` ascend.
 pub(crate) fn plan_collection<'a>(
@@ -140,7 +158,6 @@ pub(crate) fn plan_collection<'a>(
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use sealdex_protocol::ObjectId;
 
     use super::*;
 

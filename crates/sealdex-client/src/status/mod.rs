@@ -10,7 +10,6 @@ use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::state::{ClusterState, PackTable};
 use sealdex_protocol::storage_message::DiskReserve;
 use sealdex_protocol::zone::Zone;
-use sealdex_storage::rebalancing::iter_missing_holders;
 use sealdex_storage::repair_plan;
 use sealdex_transport::process;
 use sealdex_transport::waits::{LongWaits, list_long_waits};
@@ -20,6 +19,7 @@ use utoipa::ToSchema;
 
 use self::redundancy::{ProbedServer, Redundancy, STATUS_TIMEOUT, probe_servers};
 use crate::gateway_list::{GatewaySummary, list_gateways};
+use crate::indexer::Indexer;
 use crate::ownership::{GatewayIndexStatus, get_index_status};
 use crate::snapshot::CatalogView;
 use crate::{Client, Result, StalledTask, WaitingServer};
@@ -183,12 +183,9 @@ pub struct PendingRebalancing {
 }
 
 impl PendingRebalancing {
-    fn from_state(ClusterState { objects, membership, .. }: &ClusterState) -> Self {
-        let selected = objects.select_objects(|layout| {
-            membership.is_durable(layout)
-                && iter_missing_holders(membership, layout).next().is_some()
-        });
-        selected.fold(Self::default(), |sum, (_, length)| Self {
+    fn from_state(state: &ClusterState) -> Self {
+        let pending = Indexer::list_pending_objects(state).into_iter();
+        pending.fold(Self::default(), |sum, (_, length)| Self {
             object_count: sum.object_count + 1,
             object_bytes: sum.object_bytes + length,
         })

@@ -23,6 +23,20 @@ fn generate_content(seed: u64) -> Vec<u8> {
     bytes
 }
 
+fn create_file(seed: u64) -> Document {
+    Document {
+        body: Body::File {
+            name: "scan.bin".into(),
+            media_type: String::new(),
+            words: Vec::new(),
+            content: bytes::Bytes::from(generate_content(seed)).into(),
+            source: None,
+            extracted: None,
+        },
+        ..create_document(&seed.to_string(), "scan")
+    }
+}
+
 /// A cluster whose servers have all had a fragment of every object.
 struct FilledCluster {
     servers: InProcessCluster,
@@ -32,17 +46,6 @@ struct FilledCluster {
 impl FilledCluster {
     async fn start(server_count: usize) -> Self {
         let (servers, client) = start_cluster(server_count).await;
-        let create_file = |seed: u64| Document {
-            body: Body::File {
-                name: "scan.bin".into(),
-                media_type: String::new(),
-                words: Vec::new(),
-                content: bytes::Bytes::from(generate_content(seed)).into(),
-                source: None,
-                extracted: None,
-            },
-            ..create_document(&seed.to_string(), "scan")
-        };
         for seed in 0..FILE_COUNT {
             import_documents(&client, vec![create_file(seed)]).await;
         }
@@ -237,4 +240,34 @@ async fn pass_keeps_to_its_rate() {
     cluster.run_pass().await;
     assert!(start_time.elapsed() >= Duration::from_millis(990));
     assert_eq!(cluster.count_pending_objects().await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn objects_of_updates_are_rebalanced_only_once_no_upload_can_join_their_packs() {
+    let cluster = FilledCluster::start(5).await;
+    let refuse_fragments = |request: &mut Request| {
+        if let Request::Storage(StorageRequest::WriteFragment { file, .. }) = request {
+            file.server.incarnation += 1;
+        }
+        edit_response(|_| ())
+    };
+    cluster.servers.set_interceptor(4, Some(Arc::new(refuse_fragments)));
+    let session = cluster.client.0.cluster.open_session(Task::Upload).await.unwrap();
+    for seed in FILE_COUNT..2 * FILE_COUNT {
+        cluster.client.put_document(create_file(seed)).await.unwrap();
+    }
+    let write_count = cluster.count_writes();
+    let membership = cluster.client.0.cluster.get_membership();
+    let is_incomplete = |layout: &ObjectLayout| membership.count_holders(layout, |_| true) < 5;
+    assert!(cluster.list_layouts().iter().any(|(_, layout)| is_incomplete(layout)));
+    assert_eq!(cluster.count_pending_objects().await, 0);
+    cluster.run_pass().await;
+    assert_eq!(write_count.load(Relaxed), 0);
+
+    drop(session);
+    wait_until(async || {
+        cluster.rebalance_until_done().await;
+        !cluster.list_layouts().iter().any(|(_, layout)| is_incomplete(layout))
+    })
+    .await;
 }

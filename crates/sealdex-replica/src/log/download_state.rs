@@ -11,33 +11,78 @@ use crate::tasks::OPERATION_TIMEOUT;
 
 pub(super) const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The time for which an attempt explains the failures of other barriers, and lets those that waited for it end.
+const GRACE_PERIOD: Duration = OPERATION_TIMEOUT.saturating_mul(2);
+/// An attempt after this long begins a new download. A leader that is silent in between is deposed.
+const MAX_ATTEMPT_INTERVAL: Duration = GRACE_PERIOD.saturating_mul(2);
+
 #[derive(Default)]
 pub(super) struct Downloads {
-    /// The first attempt since the last success.
-    start_time: Mutex<Option<Instant>>,
-    /// Lets the barriers that waited for the last download end.
-    end_time: Mutex<Option<Instant>>,
+    times: Mutex<AttemptTimes>,
     /// The last state and its hash, until the replica has it. A barrier may need a newer reply of the leader first.
     pub last_state: Mutex<Option<(Arc<LogState>, Digest)>>,
 }
 
+#[derive(Default)]
+struct AttemptTimes {
+    /// The first of the consecutive attempts that have had no success.
+    first: Option<Instant>,
+    last: Option<Instant>,
+}
+
 impl Downloads {
+    /// Records that the leader has named a backlog, or that a part of it is being read.
     pub fn record_attempt(&self) {
-        self.start_time.lock().get_or_insert_with(Instant::now);
+        let (times, now) = (&mut *self.times.lock(), Instant::now());
+        let is_consecutive = times.last.is_some_and(|last| now - last < MAX_ATTEMPT_INTERVAL);
+        times.first = times.first.filter(|_| is_consecutive).or(Some(now));
+        times.last = Some(now);
     }
 
     pub fn record_success(&self) {
-        *self.end_time.lock() = Some(Instant::now());
-        self.start_time.lock().take();
+        *self.times.lock() = AttemptTimes { first: None, last: Some(Instant::now()) };
     }
 
     /// Whether a download explains why the leader's replies do not reach the replica.
     pub fn is_in_progress(&self) -> bool {
-        self.start_time.lock().is_some_and(|time| time.elapsed() < DOWNLOAD_TIMEOUT)
-            || self.end_time.lock().is_some_and(|time| time.elapsed() < 2 * OPERATION_TIMEOUT)
+        let times = self.times.lock();
+        times.last.is_some_and(|time| time.elapsed() < GRACE_PERIOD)
+            && times.first.is_none_or(|time| time.elapsed() < DOWNLOAD_TIMEOUT)
     }
 
     pub fn discard_state(&self) {
         self.last_state.lock().take();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn download_after_an_abandoned_one_has_its_own_timeout() {
+        let downloads = Downloads::default();
+        downloads.record_attempt();
+        advance(10 * DOWNLOAD_TIMEOUT).await;
+        assert!(!downloads.is_in_progress());
+        downloads.record_attempt();
+        assert!(downloads.is_in_progress());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn leader_cannot_extend_a_download_without_a_success() {
+        let downloads = Downloads::default();
+        for seconds in 0..2 * DOWNLOAD_TIMEOUT.as_secs() {
+            downloads.record_attempt();
+            assert_eq!(downloads.is_in_progress(), seconds < DOWNLOAD_TIMEOUT.as_secs());
+            advance(Duration::from_secs(1)).await;
+        }
+        // Silence shows before it begins a new download.
+        downloads.record_success();
+        downloads.record_attempt();
+        advance(MAX_ATTEMPT_INTERVAL - OPERATION_TIMEOUT).await;
+        assert!(!downloads.is_in_progress());
     }
 }

@@ -56,6 +56,9 @@ impl Log {
                     } else {
                         match self.verify_reply(number, after_index, reply, state_hash).await? {
                             Ok(sync) => {
+                                if is_download {
+                                    self.downloads.record_success();
+                                }
                                 sync.get_forgery()
                                     .inspect(|forgery| self.report_leader(number, forgery));
                                 match (after_index, &survey) {
@@ -111,6 +114,7 @@ impl Log {
             }
         }
         if matches!(result, Err(CallError::Server(ServerError::BacklogTooLarge))) {
+            self.downloads.record_attempt();
             self.download_requested.notify_one();
         }
         let (number, response) = result.map_err(|error| error.to_string())?;
