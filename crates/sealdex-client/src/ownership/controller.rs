@@ -1,14 +1,16 @@
 //! The loop in which a gateway follows the [`OwnerTable`], loads its slots and proposes changes.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sealdex_protocol::zone::Zone;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::balance::OWNER_COUNT;
-use super::probes::{self, list_registered, probe_gateways};
+use super::planner::{Holdings, Planner};
+use super::preload::MAX_CONCURRENT_PRELOADS;
+use super::probes::{self, MAX_ROUND_TIME, list_registered, probe_gateways};
 use super::setting::OwnerSetting;
 use super::table::{OwnerTable, get_slot_index};
 use crate::Result;
@@ -17,12 +19,16 @@ use crate::snapshot::{CatalogView, LocalShards, Snapshots};
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 /// After this many, a load checks again which runs are required.
 const MAX_RUNS_PER_LOAD: usize = 16;
+/// While searches fail, runs are loaded as fast as at a start.
+const MAX_CONCURRENT_URGENT_LOADS: usize = 8;
 /// A gateway holds all indexes again once they are below this share of its limit.
 const RECOMBINATION_PERCENT: u64 = 70;
 
 pub(crate) struct Controller {
     snapshots: Arc<Snapshots>,
-    zone: Option<Zone>,
+    planner: Planner,
+    /// When the slots were last planned.
+    plan_time: Instant,
     setting: OwnerSetting,
     /// The size of all indexes above which this gateway holds only some.
     limit_bytes: u64,
@@ -35,6 +41,8 @@ pub(crate) struct Controller {
     has_loaded: bool,
     probe: BackgroundTask,
     load: BackgroundTask,
+    /// Loads the runs that no gateway serves, without waiting for `load`.
+    urgent_load: BackgroundTask,
     write: BackgroundTask,
 }
 
@@ -61,7 +69,7 @@ impl Controller {
         zone: Option<Zone>,
         limit_bytes: Option<u64>,
     ) -> Result<()> {
-        probes::register_handler(&snapshots, zone.clone());
+        probes::register_handlers(&snapshots, zone.clone());
         let cluster = snapshots.cluster.clone();
         let mut setting = OwnerSetting::default();
         setting.refresh_value(&cluster)?;
@@ -73,10 +81,11 @@ impl Controller {
         }
         let (can_hold_all, has_loaded) = (setting.table.is_none(), false);
         let limit_bytes = limit_bytes.unwrap_or(snapshots.table_store.max_resident_bytes as u64);
-        let (probe, load, write) = Default::default();
+        let (probe, load, urgent_load, write) = Default::default();
         let mut controller = Self {
             snapshots,
-            zone,
+            planner: Planner::new(cluster.context.fingerprint, zone),
+            plan_time: Instant::now(),
             setting,
             limit_bytes,
             can_hold_all,
@@ -84,6 +93,7 @@ impl Controller {
             has_loaded,
             probe,
             load,
+            urgent_load,
             write,
         };
         cluster.context.spawn_task_on(get_large_runtime(), async move {
@@ -104,6 +114,7 @@ impl Controller {
         drop(cached);
         self.setting.refresh_value(&self.snapshots.cluster)?;
         if self.setting.table.is_none() && self.can_hold_all {
+            self.probe = BackgroundTask::default();
             return Ok(());
         }
         if self.has_loaded {
@@ -125,20 +136,8 @@ impl Controller {
         }
         let cluster = &self.snapshots.cluster;
         let liveness = self.snapshots.routing.get_liveness();
-        let members =
-            liveness.elect_members(&table, &list_registered(cluster), cluster.context.fingerprint);
-        if let Some(members) = members {
-            let zones = members.iter().filter_map(|&key| {
-                let zone = match liveness.get_report(key) {
-                    Some(report) => report.zone.as_ref(),
-                    None if key == cluster.context.fingerprint => self.zone.as_ref(),
-                    None => table.get_zone(key),
-                };
-                Some((key, zone?.clone()))
-            });
-            let zones = zones.collect();
-            table = table.plan_moves(members, zones, catalog.leaf_depth);
-        }
+        let registered = list_registered(cluster);
+        table = self.planner.plan_members(table, &liveness, &registered, catalog.leaf_depth);
         let is_changed = match previous {
             Some(previous) => *previous != table,
             None => table.get_members().len() > OWNER_COUNT,
@@ -168,50 +167,43 @@ impl Controller {
         }
     }
 
-    /// Loads the slots that this gateway should hold, makes each local once it is loaded, and records
-    /// that in `table`. So a move stalls no search.
+    /// Applies the next plan of the slots, which may record completed moves in `table`.
     fn load_slots(&mut self, table: &mut OwnerTable, catalog: &CatalogView) {
-        let snapshots = self.snapshots.clone();
-        let (own_key, slot_count) = (snapshots.cluster.context.fingerprint, table.count_slots());
-        let (liveness, local) = (snapshots.routing.get_liveness(), snapshots.get_local_shards());
-        let is_owned = |index| table.iter_owners(index).any(|key| key == own_key);
-        let required = LocalShards::new(slot_count, |index| {
-            self.can_hold_all
-                || is_owned(index)
-                || table.iter_targets(index).any(|key| key == own_key)
-                || liveness.is_abandoned(table, index)
-        });
-        let mut unloaded = Vec::from_iter(catalog.runs.iter().filter(|view| {
-            required.contains_run(&view.run) && !view.is_outdated() && !snapshots.hold_index(view)
-        }));
-        let is_loaded =
-            |index| unloaded.iter().all(|view| get_slot_index(view.run.shard, slot_count) != index);
-        let next = LocalShards::new(slot_count, |index| {
-            required.contains_slot(index)
-                && (local.contains_slot(index) || is_owned(index) || is_loaded(index))
-        });
-        // A slot is recorded one tick after it has become local, when this gateway serves it.
-        for index in (0..slot_count).filter(|&index| local.contains_slot(index) && is_loaded(index))
-        {
-            table.complete_move(index, own_key);
-        }
-        snapshots.set_local_shards(next);
+        let (snapshots, slot_count) = (self.snapshots.clone(), table.count_slots());
+        let views =
+            catalog.runs.iter().filter(|view| view.run.has_segment() && !view.is_outdated());
+        let views = Vec::from_iter(views);
+        let runs = views.iter().map(|view| &view.run);
+        let runs = runs.map(|run| (get_slot_index(run.shard, slot_count), run.segment.id));
+        let holdings = Holdings {
+            can_hold_all: self.can_hold_all,
+            local: &snapshots.get_local_shards(),
+            runs: &Vec::from_iter(runs),
+        };
+        let elapsed = std::mem::replace(&mut self.plan_time, Instant::now()).elapsed();
+        let plan = self.planner.plan_slots(
+            table,
+            &snapshots.routing.get_liveness(),
+            holdings,
+            if self.has_loaded { elapsed.min(MAX_ROUND_TIME) } else { Duration::ZERO },
+            |index| snapshots.hold_index(views[index]),
+        );
+        snapshots.set_local_shards(plan.local);
         // Before its first estimate, a restarted gateway does not know whether it can hold all.
         if self.has_estimate {
-            snapshots.set_cached_shards(required);
+            snapshots.set_cached_shards(plan.required);
         }
-        // The slots without a reachable owner come first.
-        unloaded.sort_by_key(|view| {
-            let index = get_slot_index(view.run.shard, slot_count);
-            (table.iter_owners(index).any(|key| liveness.get_outage(key).is_none()), index)
-        });
-        let runs = unloaded.into_iter().filter(|view| !view.is_local()).take(MAX_RUNS_PER_LOAD);
+        let runs = plan.load_indexes.iter().take(MAX_RUNS_PER_LOAD).map(|&index| views[index]);
         let runs =
             Vec::from_iter(runs.map(|view| (view.run.clone(), view.descriptor.get_key_epoch())));
+        let (task, concurrency) = match plan.is_load_urgent {
+            true => (&mut self.urgent_load, MAX_CONCURRENT_URGENT_LOADS),
+            false => (&mut self.load, MAX_CONCURRENT_PRELOADS),
+        };
         if !runs.is_empty() {
             // Each tick holds them again, as long as they are required.
-            self.load.start_unless_running(async move {
-                snapshots.preload_indexes(&runs, TICK_INTERVAL).await
+            task.start_unless_running(async move {
+                snapshots.preload_indexes(&runs, TICK_INTERVAL, concurrency).await
             });
         }
     }

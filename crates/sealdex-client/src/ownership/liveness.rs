@@ -1,25 +1,25 @@
-//! What gateways know of each other's reachability, and the members that follow from it. No I/O.
+//! What gateways know of each other, and the members that follow from it. No I/O and no clock.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use sealdex_protocol::KeyFingerprint;
+use foldhash::HashSet;
 use sealdex_protocol::zone::Zone;
+use sealdex_protocol::{KeyFingerprint, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use super::table::{OwnerTable, SAMPLE_SLOT};
 
-/// A gateway that is unreachable this long loses its slots. A restart takes less.
-const EVICTION_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 6 } else { 300 });
+/// A gateway that is unavailable this long loses its slots. A restart takes less.
+pub(super) const EVICTION_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 6 } else { 300 });
 /// The timeout for the owners of a slot that has no other.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 2 } else { 10 });
-/// A gateway then loads such a slot by itself, because no majority has reassigned it.
-const TAKEOVER_TIMEOUT: Duration = OUTAGE_TIMEOUT.saturating_mul(2);
+pub(super) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 2 } else { 10 });
 
 /// What one gateway reports to the others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// For each gateway that it has probed, how long that has been unreachable, or `None`.
+    /// For each gateway that it has probed, how long that has been unavailable, or `None`.
     pub outages: BTreeMap<KeyFingerprint, Option<Duration>>,
     /// The tables and indexes that it holds, in memory and in files.
     pub index_bytes: u64,
@@ -28,74 +28,132 @@ pub(crate) struct Report {
     pub lacks_servers: bool,
 }
 
+/// The answer to one probe.
 #[derive(Clone)]
-pub(crate) enum Probe {
-    Answered(Report),
-    FailedSince(Instant),
+pub(super) struct ProbeReply {
+    pub report: Report,
+    /// The segments that the gateway can search at once. `None` before cluster version 11.
+    pub served_segments: Option<HashSet<SegmentId>>,
 }
 
-/// The results of the last round of probes.
-#[derive(Clone, Default)]
+/// One probe of each other gateway, and one read barrier.
+pub(super) struct ProbeRound {
+    pub replies: BTreeMap<KeyFingerprint, Option<ProbeReply>>,
+    pub has_passed_barrier: bool,
+    /// The time since the end of the previous round.
+    pub elapsed: Duration,
+    /// The segments of this gateway's catalog when the round began.
+    pub segments: HashSet<SegmentId>,
+}
+
+struct Peer {
+    reply: Option<ProbeReply>,
+    /// How long it has not answered, or has lacked the servers while this gateway reached them.
+    outage: Option<Duration>,
+}
+
+/// The state after the last round of probes.
+#[derive(Default)]
 pub(crate) struct Liveness {
-    /// For each other gateway.
-    pub probes: BTreeMap<KeyFingerprint, Probe>,
+    peers: BTreeMap<KeyFingerprint, Peer>,
     /// Whether this gateway's read barrier has failed.
     pub lacks_servers: bool,
+    /// [`ProbeRound::segments`] of the last round, and of the one before.
+    segments: [Arc<HashSet<SegmentId>>; 2],
 }
 
 impl Liveness {
-    pub fn get_report(&self, gateway: KeyFingerprint) -> Option<&Report> {
-        match self.probes.get(&gateway)? {
-            Probe::Answered(report) => Some(report),
-            Probe::FailedSince(_) => None,
+    /// Returns the state after `round`.
+    pub(super) fn apply_round(&self, round: ProbeRound) -> Self {
+        let ProbeRound { replies, has_passed_barrier, elapsed, segments } = round;
+        let peers = replies.into_iter().map(|(key, reply)| {
+            let previous = self.get_outage(key);
+            let outage = match &reply {
+                Some(reply) if !reply.report.lacks_servers => None,
+                // An outage of the servers counts neither against a gateway nor for it.
+                Some(_) if !has_passed_barrier => previous,
+                _ => Some(previous.unwrap_or_default() + elapsed),
+            };
+            (key, Peer { reply, outage })
+        });
+        Self {
+            peers: peers.collect(),
+            lacks_servers: !has_passed_barrier,
+            segments: [segments.into(), self.segments[0].clone()],
         }
     }
 
-    /// Returns how long `gateway` has been unreachable, if it is.
+    fn get_reply(&self, gateway: KeyFingerprint) -> Option<&ProbeReply> {
+        self.peers.get(&gateway).filter(|peer| peer.outage.is_none())?.reply.as_ref()
+    }
+
+    /// Returns the last report of `gateway`, if that is available.
+    pub fn get_report(&self, gateway: KeyFingerprint) -> Option<&Report> {
+        Some(&self.get_reply(gateway)?.report)
+    }
+
+    /// Returns how long `gateway` has been unavailable, if it is.
     pub fn get_outage(&self, gateway: KeyFingerprint) -> Option<Duration> {
-        match self.probes.get(&gateway)? {
-            Probe::Answered(_) => None,
-            Probe::FailedSince(start_time) => Some(start_time.elapsed()),
-        }
+        self.peers.get(&gateway)?.outage
     }
 
     pub fn list_outages(
         &self,
         own_key: KeyFingerprint,
     ) -> BTreeMap<KeyFingerprint, Option<Duration>> {
-        self.probes.keys().chain([&own_key]).map(|&key| (key, self.get_outage(key))).collect()
+        self.peers.keys().chain([&own_key]).map(|&key| (key, self.get_outage(key))).collect()
     }
 
-    /// Whether every gateway that has or loads the slot at `index` has been unreachable for long.
-    pub fn is_abandoned(&self, table: &OwnerTable, index: usize) -> bool {
-        let mut holders = table.iter_owners(index).chain(table.iter_targets(index));
-        holders.all(|key| self.get_outage(key).is_some_and(|outage| outage >= TAKEOVER_TIMEOUT))
+    /// Returns whether the available `gateway` serves `segment`, if it has reported its segments.
+    pub fn is_serving(&self, gateway: KeyFingerprint, segment: SegmentId) -> Option<bool> {
+        Some(self.get_reply(gateway)?.served_segments.as_ref()?.contains(&segment))
+    }
+
+    /// Iterates over the available gateways that have reported `segment`.
+    pub fn iter_holders(&self, segment: SegmentId) -> impl Iterator<Item = KeyFingerprint> {
+        self.peers.keys().copied().filter(move |&key| self.is_serving(key, segment) == Some(true))
+    }
+
+    /// Whether `segment` was published a whole round before the reports, so that a gateway which
+    /// omits it is late.
+    pub fn is_report_due(&self, segment: SegmentId) -> bool {
+        self.segments[1].contains(&segment)
     }
 
     /// Returns the next members of `table` among the `registered` gateways, or `None` if the gateway
-    /// `own_key` has no vote. Only a majority removes a member, so one that is cut off removes none.
+    /// `own_key` has no vote.
+    ///
+    /// Only a majority removes a member, so one that is cut off removes none. A member that reports
+    /// a lack of servers abstains: it can write no table, so two majorities of the rest intersect.
+    /// A minority admits gateways too, but none of the `evicted`, which the majority would remove again.
     pub fn elect_members(
         &self,
         table: &OwnerTable,
         registered: &[KeyFingerprint],
+        evicted: &[KeyFingerprint],
         own_key: KeyFingerprint,
     ) -> Option<Vec<KeyFingerprint>> {
-        let mut voters = table.get_members().to_vec();
-        voters.retain(|key| registered.contains(key));
-        if !voters.is_empty() && !voters.contains(&own_key) {
+        let mut members = table.get_members().to_vec();
+        members.retain(|key| registered.contains(key));
+        if !members.is_empty() && !members.contains(&own_key) {
             return None;
         }
+        let is_abstaining = |key: &&KeyFingerprint| {
+            self.peers.get(key).is_some_and(|peer| peer.reply.is_some() && peer.outage.is_some())
+        };
+        let voter_count = members.len() - members.iter().filter(is_abstaining).count();
         let own_votes = self.list_outages(own_key);
-        let reports = voters.iter().filter_map(|&key| self.get_report(key));
+        let reports = members.iter().filter_map(|&key| self.get_report(key));
         let votes = Vec::from_iter(reports.map(|report| &report.outages).chain([&own_votes]));
         let is_down = |key: KeyFingerprint, timeout: Duration| {
             let outages = votes.iter().filter_map(|votes| *votes.get(&key)?);
-            2 * outages.filter(|&outage| outage >= timeout).count() > voters.len()
+            2 * outages.filter(|&outage| outage >= timeout).count() > voter_count
         };
         let is_up = |key: KeyFingerprint| {
-            2 * votes.iter().filter(|votes| votes.get(&key) == Some(&None)).count() > votes.len()
+            let total_count = if evicted.contains(&key) { voter_count } else { votes.len() };
+            2 * votes.iter().filter(|votes| votes.get(&key) == Some(&None)).count() > total_count
         };
-        let mut failed = voters.clone();
+        let mut failed = members.clone();
         failed.retain(|&key| is_down(key, OUTAGE_TIMEOUT));
         let lost_slots = (SAMPLE_SLOT + 1..table.count_slots())
             .filter(|&index| table.iter_owners(index).all(|key| failed.contains(&key)));
@@ -103,8 +161,8 @@ impl Liveness {
             lost_slots.flat_map(|index| table.iter_owners(index).chain(table.iter_targets(index))),
         );
         failed.retain(|&key| lost_holders.contains(&key) || is_down(key, EVICTION_TIMEOUT));
-        let remaining = voters.iter().filter(|key| !failed.contains(key));
-        let joining = registered.iter().filter(|&&key| !voters.contains(&key) && is_up(key));
+        let remaining = members.iter().filter(|key| !failed.contains(key));
+        let joining = registered.iter().filter(|&&key| !members.contains(&key) && is_up(key));
         Some(remaining.chain(joining).copied().collect())
     }
 }
@@ -121,19 +179,20 @@ mod tests {
     /// Each pair in `failed_links` has been unable to communicate for `outage`.
     fn elect_members(failed_links: impl Fn(u8, u8) -> bool, outage: Duration) -> Vec<u8> {
         let is_failed = |from, to| from != to && (failed_links(from, to) || failed_links(to, from));
-        let probe = |number| match is_failed(0, number) {
-            true => Probe::FailedSince(Instant::now() - outage),
-            false => {
-                let votes =
-                    (0..6).map(|to| (create_key(to), is_failed(number, to).then_some(outage)));
-                Probe::Answered(Report { outages: votes.collect(), ..Report::default() })
-            }
+        let probe = |number| {
+            let votes = (0..6).map(|to| (create_key(to), is_failed(number, to).then_some(outage)));
+            let report = Report { outages: votes.collect(), ..Report::default() };
+            (!is_failed(0, number)).then_some(ProbeReply { report, served_segments: None })
         };
-        let probes = (1..6).map(|number| (create_key(number), probe(number))).collect();
-        let liveness = Liveness { probes, lacks_servers: false };
+        let liveness = Liveness::default().apply_round(ProbeRound {
+            replies: (1..6).map(|number| (create_key(number), probe(number))).collect(),
+            has_passed_barrier: true,
+            elapsed: outage,
+            segments: HashSet::default(),
+        });
         let registered = Vec::from_iter((0..6).map(create_key));
         let table = OwnerTable::new(registered[..5].to_vec(), 8);
-        let members = liveness.elect_members(&table, &registered, create_key(0)).unwrap();
+        let members = liveness.elect_members(&table, &registered, &[], create_key(0)).unwrap();
         members.iter().map(|key| key.0[0]).collect()
     }
 

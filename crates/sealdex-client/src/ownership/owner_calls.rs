@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::balance::OWNER_COUNT;
+use super::routing::HolderRank;
 use crate::cluster::run_blocking;
 use crate::peers::PeerRequest;
 use crate::snapshot::{RunView, Snapshots};
@@ -58,7 +59,7 @@ pub(crate) fn register_question<Q: RunQuestion>(snapshots: &Arc<Snapshots>) {
     snapshots.cluster.peers.service.register_handler(snapshots, answer_call);
 }
 
-/// Asks a reachable owner of each of the foreign `runs`, and the other one if that fails. Returns
+/// Asks the best holder of each of the foreign `runs`, and the next one if that fails. Returns
 /// each answer with the runs that it was asked about.
 pub(crate) async fn ask_owners<'a, Q: RunQuestion>(
     snapshots: &Snapshots,
@@ -67,13 +68,14 @@ pub(crate) async fn ask_owners<'a, Q: RunQuestion>(
 ) -> Vec<(Vec<&'a RunView>, Q::Answer)> {
     runs.retain(|run| !run.is_local() && !run.is_outdated());
     let mut answers = Vec::new();
-    for attempt in 0..OWNER_COUNT {
+    let mut asked_pairs = Vec::new();
+    for _ in 0..OWNER_COUNT {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for view in std::mem::take(&mut runs) {
-            let mut owners = snapshots.list_owners(&view.run);
-            owners.retain(|&owner| snapshots.routing.is_reachable(owner));
-            // A probe may have removed the owner of the failed attempt.
-            if let Some(&owner) = owners.get(attempt).or(owners.last()) {
+            let mut holders = snapshots.rank_holders(&view.run).into_iter();
+            if let Some((_, owner)) = holders.find(|&(rank, key)| {
+                rank != HolderRank::UnavailableOwner && !asked_pairs.contains(&(key, view.run.id))
+            }) {
                 groups.entry(owner).or_default().push(view);
             }
         }
@@ -84,7 +86,8 @@ pub(crate) async fn ask_owners<'a, Q: RunQuestion>(
             async move { peers.call(owner, Lane::Large, &call, CALL_TIMEOUT).await }
         }));
         let replies = join_all(calls).await;
-        for (group, reply) in groups.into_values().zip(replies) {
+        for ((owner, group), reply) in groups.into_iter().zip(replies) {
+            asked_pairs.extend(group.iter().map(|view| (owner, view.run.id)));
             let Ok((is_served, answer)) = reply else {
                 runs.extend(group);
                 continue;

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use sealdex_protocol::catalog::Run;
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 
+use super::table::{SAMPLE_SLOT, get_slot_index};
 use crate::Result;
 use crate::cluster::POLL_INTERVAL;
 use crate::peers::PeerRequest;
@@ -15,6 +18,10 @@ use crate::snapshot::Snapshots;
 
 /// A publication waits at most this long for the owners of its runs.
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// Once one owner has loaded each run, a publication waits as long again for the others, and at least this long.
+const MIN_STRAGGLER_WAIT: Duration = Duration::from_secs(if cfg!(test) { 5 } else { 2 });
+/// Searches go on during a preload, and each load needs twice its index for a moment.
+pub(super) const MAX_CONCURRENT_PRELOADS: usize = 2;
 
 /// Each run with the epoch of its keys. Only its ID, shard and segment are valid.
 #[derive(Serialize, Deserialize)]
@@ -39,10 +46,11 @@ async fn load_local_runs(snapshots: &Snapshots, request: &Preload) -> Result<()>
     let (shards, mut runs) = (snapshots.get_local_shards(), request.0.clone());
     runs.retain(|(run, _)| shards.contains_run(run));
     // The publication may wait for slower gateways.
-    snapshots.preload_indexes(&runs, 2 * PRELOAD_TIMEOUT).await
+    snapshots.preload_indexes(&runs, 2 * PRELOAD_TIMEOUT, MAX_CONCURRENT_PRELOADS).await
 }
 
-/// Returns once every reachable gateway has loaded those of `runs` that it will hold, or has failed.
+/// Returns once the reachable gateways have loaded those of `runs` that they will hold, apart from slow
+/// ones whose runs another owner serves.
 /// Runs at the root are small, so a seal waits for no other gateway.
 pub(crate) async fn preload_runs(snapshots: &Snapshots, mut runs: Vec<(Arc<Run>, u32)>) {
     runs.retain(|(run, _)| run.has_segment() && run.shard.depth > 0);
@@ -60,13 +68,27 @@ pub(crate) async fn preload_runs(snapshots: &Snapshots, mut runs: Vec<(Arc<Run>,
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::select! {
+        let result = tokio::select! {
             biased;
-            () = wait_for_outage => {}
-            result = load => {
-                _ = result.inspect_err(|error| tracing::debug!(%member, %error, "a preload has failed"));
-            }
-        }
+            () = wait_for_outage => return None,
+            result = load => result,
+        };
+        result
+            .inspect_err(|error| tracing::debug!(%member, %error, "a preload has failed"))
+            .ok()?;
+        Some(member)
     });
-    _ = tokio::time::timeout(PRELOAD_TIMEOUT, join_all(calls)).await;
+    let mut calls = FuturesUnordered::from_iter(calls);
+    let slots = request.0.iter().map(|(run, _)| get_slot_index(run.shard, table.count_slots()));
+    let (mut unserved_slots, start_time) = (Vec::from_iter(slots), Instant::now());
+    let mut deadline = start_time + PRELOAD_TIMEOUT;
+    while let Ok(Some(loaded_member)) = timeout_at(deadline, calls.next()).await {
+        let Some(member) = loaded_member else { continue };
+        unserved_slots.retain(|&index| {
+            index != SAMPLE_SLOT && table.iter_owners(index).all(|owner| owner != member)
+        });
+        if unserved_slots.is_empty() {
+            deadline = deadline.min(Instant::now() + start_time.elapsed().max(MIN_STRAGGLER_WAIT));
+        }
+    }
 }

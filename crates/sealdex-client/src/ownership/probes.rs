@@ -1,23 +1,29 @@
 //! Asks every other gateway for its [`Report`], while the indexes are divided or should be.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use sealdex_protocol::KeyFingerprint;
+use sealdex_protocol::version::Version;
 use sealdex_protocol::zone::Zone;
+use sealdex_protocol::{KeyFingerprint, SegmentId};
 use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::liveness::{Liveness, Probe, Report};
+use super::liveness::{ProbeReply, ProbeRound, Report};
+use crate::Result;
 use crate::cluster::Cluster;
 use crate::peers::PeerRequest;
 use crate::snapshot::Snapshots;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 1000 });
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most time that one round adds to an outage. A longer round means that this gateway was paused.
+pub(super) const MAX_ROUND_TIME: Duration = PROBE_INTERVAL.saturating_add(PROBE_TIMEOUT);
 
+/// The probe of cluster version 10.
 #[derive(Serialize, Deserialize)]
 struct GetReport;
 
@@ -26,15 +32,30 @@ impl PeerRequest for GetReport {
     type Reply = Report;
 }
 
-pub(super) fn register_handler(snapshots: &Arc<Snapshots>, zone: Option<Zone>) {
-    snapshots.cluster.peers.service.register_handler(snapshots, move |snapshots, _, GetReport| {
+#[derive(Serialize, Deserialize)]
+struct GetServedSegments;
+
+impl PeerRequest for GetServedSegments {
+    const METHOD: &'static str = "served-segments";
+    type Reply = (Report, Vec<SegmentId>);
+}
+
+pub(super) fn register_handlers(snapshots: &Arc<Snapshots>, zone: Option<Zone>) {
+    let create_report = move |snapshots: &Snapshots| {
         let liveness = snapshots.routing.get_liveness();
-        std::future::ready(Ok(Report {
+        Report {
             outages: liveness.list_outages(snapshots.cluster.context.fingerprint),
             lacks_servers: liveness.lacks_servers,
             index_bytes: snapshots.table_store.count_bytes().iter().sum(),
             zone: zone.clone(),
-        }))
+        }
+    };
+    let (service, create_first_report) = (&snapshots.cluster.peers.service, create_report.clone());
+    service.register_handler(snapshots, move |snapshots, _, GetReport| {
+        std::future::ready(Ok(create_first_report(&snapshots)))
+    });
+    service.register_handler(snapshots, move |snapshots, _, GetServedSegments| {
+        std::future::ready(Ok((create_report(&snapshots), snapshots.list_served_segments())))
     });
 }
 
@@ -49,32 +70,48 @@ pub(super) fn list_registered(cluster: &Cluster) -> Vec<KeyFingerprint> {
         .collect()
 }
 
-/// Probes each gateway once, and then waits for the rest of the interval.
+async fn send_probe(cluster: &Cluster, gateway: KeyFingerprint) -> Result<ProbeReply> {
+    let (peers, lane) = (&cluster.peers, Lane::Interactive);
+    if !cluster.has_version(Version::V11) {
+        let report = peers.call(gateway, lane, &GetReport, PROBE_TIMEOUT).await?;
+        return Ok(ProbeReply { report, served_segments: None });
+    }
+    let (report, segments) = peers.call(gateway, lane, &GetServedSegments, PROBE_TIMEOUT).await?;
+    Ok(ProbeReply { report, served_segments: Some(segments.into_iter().collect()) })
+}
+
+/// Runs rounds of probes until it is dropped.
 pub(super) async fn probe_gateways(snapshots: Arc<Snapshots>) {
     let (cluster, routing) = (&snapshots.cluster, &snapshots.routing);
-    let interval = tokio::time::sleep(PROBE_INTERVAL);
-    let previous = &routing.get_liveness();
-    let mut gateways = list_registered(cluster);
-    gateways.retain(|&key| key != cluster.context.fingerprint);
-    let calls = gateways
-        .iter()
-        .map(|&key| cluster.peers.call(key, Lane::Interactive, &GetReport, PROBE_TIMEOUT));
-    let (replies, barrier) =
-        tokio::join!(join_all(calls), timeout(PROBE_TIMEOUT, cluster.run_barrier()));
-    let lacks_servers = !matches!(barrier, Ok(Ok(())));
-    let probes = gateways.iter().zip(replies).map(|(&key, reply)| {
-        let error = match reply {
-            // It cannot search. An outage of the servers counts against nobody.
-            Ok(report) if report.lacks_servers && !lacks_servers => "it reaches no servers".into(),
-            Ok(report) => return (key, Probe::Answered(report)),
-            Err(error) => error.to_string(),
-        };
-        if let Some(failed @ Probe::FailedSince(_)) = previous.probes.get(&key) {
-            return (key, failed.clone());
+    let mut previous_end = Instant::now();
+    loop {
+        let interval = tokio::time::sleep(PROBE_INTERVAL);
+        // The probe of a revoked member fails without a message.
+        let mut gateways = BTreeSet::from_iter(list_registered(cluster));
+        gateways.extend(routing.get_table().iter().flat_map(|table| table.get_members()));
+        gateways.remove(&cluster.context.fingerprint);
+        let catalog = cluster.read_state(|state| state.catalog.clone());
+        let (results, barrier) = tokio::join!(
+            join_all(gateways.iter().map(|&key| send_probe(cluster, key))),
+            timeout(PROBE_TIMEOUT, cluster.run_barrier())
+        );
+        let errors = results.iter().map(|result| result.as_ref().err().map(ToString::to_string));
+        let errors = Vec::from_iter(errors);
+        let previous = routing.get_liveness();
+        let liveness = previous.apply_round(ProbeRound {
+            replies: gateways.iter().copied().zip(results.into_iter().map(Result::ok)).collect(),
+            has_passed_barrier: matches!(barrier, Ok(Ok(()))),
+            elapsed: previous_end.elapsed().min(MAX_ROUND_TIME),
+            segments: catalog.iter_segment_runs().map(|run| run.segment.id).collect(),
+        });
+        previous_end = Instant::now();
+        for (&key, error) in gateways.iter().zip(errors) {
+            if liveness.get_outage(key).is_some() && previous.get_outage(key).is_none() {
+                let error = error.as_deref().unwrap_or("it reaches no servers");
+                tracing::warn!(gateway = %key, error, "a gateway that could hold indexes is unavailable");
+            }
         }
-        tracing::warn!(gateway = %key, error, "a gateway that could hold indexes is unavailable");
-        (key, Probe::FailedSince(Instant::now()))
-    });
-    routing.set_liveness(Liveness { probes: probes.collect(), lacks_servers });
-    interval.await;
+        routing.set_liveness(liveness);
+        interval.await;
+    }
 }

@@ -1,9 +1,10 @@
-//! Tells a search which gateways to ask for a run.
+//! Tells every search and question which gateways to ask for a run.
 
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use sealdex_protocol::{KeyFingerprint, Shard};
+use sealdex_protocol::catalog::Run;
+use sealdex_protocol::{KeyFingerprint, SegmentId};
 
 use super::liveness::Liveness;
 use super::table::{OwnerTable, get_slot_index};
@@ -13,6 +14,19 @@ use super::table::{OwnerTable, get_slot_index};
 pub(crate) struct Routing {
     table: RwLock<Option<Arc<OwnerTable>>>,
     liveness: RwLock<Arc<Liveness>>,
+}
+
+/// How well a gateway can answer for one run. The least is asked first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HolderRank {
+    /// An owner that has loaded the run, or that reports no segments.
+    ServingOwner,
+    /// It has loaded the run without owning it.
+    ServingPeer,
+    /// An owner whose last report lacks the run.
+    LoadingOwner,
+    /// An owner that does not answer, or that lacks the servers.
+    UnavailableOwner,
 }
 
 impl Routing {
@@ -37,14 +51,50 @@ impl Routing {
         self.liveness.read().get_outage(gateway).is_none()
     }
 
-    /// Returns the gateways that hold the runs of `shard`, in the order in which `caller` asks them.
-    /// Reachable ones come first, and `caller` itself is omitted.
-    pub fn list_owners(&self, shard: Shard, caller: KeyFingerprint) -> Vec<KeyFingerprint> {
+    /// See [`rank_holders`].
+    pub fn rank_holders(
+        &self,
+        run: &Run,
+        caller: KeyFingerprint,
+    ) -> Vec<(HolderRank, KeyFingerprint)> {
         let Some(table) = self.get_table() else { return Vec::new() };
-        let index = get_slot_index(shard, table.count_slots());
-        let mut owners = table.list_preferred_owners(index, caller);
-        owners.retain(|&owner| owner != caller);
-        owners.sort_by_key(|&owner| !self.is_reachable(owner));
-        owners
+        let index = get_slot_index(run.shard, table.count_slots());
+        rank_holders(&table, &self.get_liveness(), (index, run.segment.id), caller)
     }
+
+    /// Returns the number of other gateways that serve `run`. An available owner counts for a run that
+    /// is newer than its report.
+    pub fn count_serving_gateways(&self, run: &Run, caller: KeyFingerprint) -> usize {
+        let max_rank = match self.liveness.read().is_report_due(run.segment.id) {
+            true => HolderRank::ServingPeer,
+            false => HolderRank::LoadingOwner,
+        };
+        self.rank_holders(run, caller).iter().filter(|(rank, _)| *rank <= max_rank).count()
+    }
+}
+
+/// Returns the gateways other than `caller` that hold or own `segment` of the slot at `index`, in
+/// the order in which `caller` asks them.
+pub(super) fn rank_holders(
+    table: &OwnerTable,
+    liveness: &Liveness,
+    (index, segment): (usize, SegmentId),
+    caller: KeyFingerprint,
+) -> Vec<(HolderRank, KeyFingerprint)> {
+    let mut owners = table.list_preferred_owners(index, caller);
+    owners.retain(|&owner| owner != caller);
+    let ranked_owners = owners.iter().map(|&key| match liveness.is_serving(key, segment) {
+        _ if liveness.get_outage(key).is_some() => (HolderRank::UnavailableOwner, key),
+        Some(false) => (HolderRank::LoadingOwner, key),
+        _ => (HolderRank::ServingOwner, key),
+    });
+    let mut peers =
+        Vec::from_iter(liveness.iter_holders(segment).filter(|key| !owners.contains(key)));
+    // Each peer comes first for some slots.
+    let rotation = index % peers.len().max(1);
+    peers.rotate_left(rotation);
+    let ranked_peers = peers.into_iter().map(|key| (HolderRank::ServingPeer, key));
+    let mut holders = Vec::from_iter(ranked_owners.chain(ranked_peers));
+    holders.sort_by_key(|&(rank, _)| rank);
+    holders
 }

@@ -41,11 +41,7 @@ pub(crate) fn get_index_status(snapshots: &Snapshots, catalog: &CatalogView) -> 
     let segment_runs = catalog.runs.iter().filter(|view| view.run.has_segment());
     let owner_counts =
         Vec::from_iter(segment_runs.clone().filter(|view| !view.is_local()).map(|view| {
-            snapshots
-                .list_owners(&view.run)
-                .into_iter()
-                .filter(|&key| routing.is_reachable(key))
-                .count()
+            routing.count_serving_gateways(&view.run, snapshots.cluster.context.fingerprint)
         }));
     let is_in_one_zone = |view: &&RunView| {
         table.as_ref().is_some_and(|table| {

@@ -89,6 +89,12 @@ impl HeldIndexes {
         self.0.lock().keys().copied().collect()
     }
 
+    pub(super) fn list_loaded_segments(&self) -> Vec<SegmentId> {
+        let indexes = self.0.lock();
+        let runs = indexes.values().filter_map(|held| held.run.as_ref());
+        runs.filter(|view| view.is_searchable()).map(|view| view.run.segment.id).collect()
+    }
+
     /// Returns whether it has released any index.
     pub(super) fn release_expired(&self) -> bool {
         let now = Instant::now();

@@ -6,20 +6,36 @@ use std::time::Duration;
 
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{KeyFingerprint, SegmentId};
+use tokio::time::timeout;
 
 use super::local_shards::Locality;
 use super::run_index::RunIndex;
 use super::{CatalogView, LocalShards, RunView, Snapshots};
-use crate::Result;
 use crate::cluster::run_concurrently;
+use crate::ownership::HolderRank;
+use crate::{Error, Result};
 
-/// Searches go on during a preload, and each load needs twice its index for a moment.
-const MAX_CONCURRENT_PRELOADS: usize = 2;
+/// The longest that a call of another gateway waits for a load here. The caller then asks the next
+/// holder, and the load goes on.
+const MAX_SERVING_WAIT: Duration = Duration::from_millis(if cfg!(test) { 1000 } else { 200 });
 
 impl Snapshots {
-    /// Returns the other gateways that hold the index of `run`, in the order in which to ask them.
+    /// Returns the other gateways that hold or own the index of `run`, in the order in which to ask them.
+    pub fn rank_holders(&self, run: &Run) -> Vec<(HolderRank, KeyFingerprint)> {
+        self.routing.rank_holders(run, self.cluster.context.fingerprint)
+    }
+
+    /// Like [`Self::rank_holders`], without the ranks.
     pub fn list_owners(&self, run: &Run) -> Vec<KeyFingerprint> {
-        self.routing.list_owners(run.shard, self.cluster.context.fingerprint)
+        self.rank_holders(run).into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// Returns the segments that this gateway can search for another one without a load.
+    pub fn list_served_segments(&self) -> Vec<SegmentId> {
+        match self.find_sample_catalog() {
+            Some(_) => self.get_locality().indexes.list_loaded_segments(),
+            None => Vec::new(),
+        }
     }
 
     pub fn get_local_shards(&self) -> Arc<LocalShards> {
@@ -57,6 +73,7 @@ impl Snapshots {
         &self,
         runs: &[(Arc<Run>, u32)],
         duration: Duration,
+        concurrency: usize,
     ) -> Result<()> {
         let indexes = self.get_locality().indexes;
         let loads = Vec::from_iter(runs.iter().cloned().map(|(run, key_epoch)| {
@@ -66,7 +83,7 @@ impl Snapshots {
                 async move { RunIndex::from_segment(&cluster, &store, &run, key_epoch).await };
             async move { Ok(cell.get_or_load(&self.cluster, || read_index).await.map(drop)) }
         }));
-        run_concurrently(MAX_CONCURRENT_PRELOADS, loads).await?.into_iter().collect()
+        run_concurrently(concurrency, loads).await?.into_iter().collect()
     }
 
     /// Deletes the cached files that neither `catalog` nor a held index needs.
@@ -85,11 +102,17 @@ impl Snapshots {
     /// Returns a loaded catalog of any age, from which to estimate counts for another gateway. So the
     /// loads of this gateway's own snapshot delay no search of the others.
     pub async fn get_sample_catalog(self: &Arc<Self>) -> Result<Arc<CatalogView>> {
-        let cached = Some(self.get_cached_catalog()).filter(|catalog| catalog.is_loaded());
-        match cached.or_else(|| self.replaced_catalog.lock().clone()) {
-            Some(catalog) => Ok(catalog),
-            None => self.get_searchable_catalog().await,
+        if let Some(catalog) = self.find_sample_catalog() {
+            return Ok(catalog);
         }
+        timeout(MAX_SERVING_WAIT, self.get_searchable_catalog()).await.map_err(|_| {
+            Error::Unavailable { reason: "another gateway is still loading its indexes".into() }
+        })?
+    }
+
+    fn find_sample_catalog(&self) -> Option<Arc<CatalogView>> {
+        let cached = Some(self.get_cached_catalog()).filter(|catalog| catalog.is_loaded());
+        cached.or_else(|| self.replaced_catalog.lock().clone())
     }
 
     pub(super) fn release_replaced_catalog(&self) {
@@ -100,7 +123,7 @@ impl Snapshots {
     }
 
     /// Returns the loaded run of each of `segments`, which another gateway's snapshot names, or
-    /// `None` where this gateway does not hold it. It waits for loads, so the caller sets a timeout.
+    /// `None` where this gateway does not hold it, or has not loaded it within [`MAX_SERVING_WAIT`].
     ///
     /// The deletion sets are those of any catalog version, and the caller must not use them.
     pub async fn load_served_runs(
@@ -110,16 +133,69 @@ impl Snapshots {
         let indexes = self.get_locality().indexes;
         let find_runs = || Vec::from_iter(segments.iter().map(|&segment| indexes.get_run(segment)));
         let mut runs = find_runs();
-        if runs.iter().any(Option::is_none) {
-            // The other gateway may have a later catalog.
-            self.cluster.run_barrier().await?;
-            self.load_catalog().await?;
-            runs = find_runs();
+        if !runs.iter().all(|run| run.as_ref().is_some_and(RunView::is_loaded)) {
+            let load_runs = async {
+                if runs.iter().any(Option::is_none) {
+                    // The other gateway may have a later catalog.
+                    self.cluster.run_barrier().await?;
+                    self.load_catalog().await?;
+                    runs = find_runs();
+                }
+                let unloaded =
+                    runs.iter().flatten().filter(|run| !run.is_loaded() && !run.is_outdated());
+                let loads = unloaded.map(|run| run.load_local_parts(&self.cluster));
+                run_concurrently(super::run::MAX_CONCURRENT_LOADS, loads.collect()).await
+            };
+            if let Ok(result) = timeout(MAX_SERVING_WAIT, Box::pin(load_runs)).await {
+                result?;
+            }
         }
-        runs.iter_mut().for_each(|run| _ = run.take_if(|run| run.is_outdated()));
-        let unloaded = runs.iter().flatten().filter(|run| !run.is_loaded());
-        let loads = unloaded.map(|run| run.load_local_parts(&self.cluster));
-        run_concurrently(super::run::MAX_CONCURRENT_LOADS, loads.collect()).await?;
+        runs.iter_mut().for_each(|run| _ = run.take_if(|run| !run.is_searchable()));
         Ok(runs)
+    }
+}
+
+impl RunView {
+    /// Whether a search needs no load of the run's table, or of its index if that is local.
+    pub fn is_searchable(&self) -> bool {
+        self.is_loaded() && !self.is_outdated()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::start_cluster;
+    use crate::{Body, Document};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn owner_neither_reports_nor_awaits_a_run_whose_load_has_stalled() {
+        let (_servers, client) = start_cluster(1).await;
+        let document = Document { id: "a".into(), keywords: vec!["x".into()], body: Body::Empty };
+        client.put_document(document).await.unwrap();
+        client.seal().await.unwrap();
+        let cluster = &client.0.cluster;
+        let owner = Arc::new(Snapshots::new(cluster.clone(), None));
+        owner.set_local_shards(LocalShards::new(1, |_| true));
+        let catalog = owner.lock_snapshot().await.unwrap().catalog.clone();
+        let segments = [catalog.runs[0].run.segment.id];
+        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        let stalled_load = async move {
+            _ = receiver.await;
+            Err(Error::Unavailable { reason: "the test has ended this load".into() })
+        };
+        let loading = catalog.runs[0].get_index_cell().get_or_load(cluster, || stalled_load);
+        assert!(futures::FutureExt::now_or_never(loading).is_none());
+
+        let calls =
+            async { tokio::join!(owner.load_served_runs(&segments), owner.get_sample_catalog()) };
+        let (runs, sample) = timeout(30 * MAX_SERVING_WAIT, calls).await.expect("the owner waits");
+        assert!(runs.unwrap()[0].is_none() && sample.is_err());
+        assert_eq!(owner.list_served_segments(), []);
+
+        drop(sender);
+        catalog.load_runs(cluster).await.unwrap();
+        assert!(owner.load_served_runs(&segments).await.unwrap()[0].is_some());
+        assert_eq!(owner.list_served_segments(), segments);
     }
 }

@@ -7,7 +7,7 @@ use axum::extract::{Request, State};
 use sealdex_api::{EmptyResponse, HealthResponse, KeyStatusResponse};
 use sealdex_client::{AcceptedLoss, Client, ClusterStatus, KeyStatus, VerifyReport};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa::ToSchema;
 
 use crate::access::CallerKind;
@@ -19,6 +19,7 @@ use crate::response::{respond_with_body, respond_with_json};
 
 /// Monitoring must get its answer even while requests wait for the cluster.
 const MONITORING_TIMEOUT: Duration = Duration::from_secs(3);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, ToSchema)]
 struct StatusResponse {
@@ -33,18 +34,28 @@ fn get_key_status(client: &Client) -> KeyStatusResponse {
     KeyStatusResponse { epoch, key_id, next_key_id, rotating: is_rotating, remaining_run_count }
 }
 
-/// Check that this gateway reaches a majority of the servers
+/// Check that this gateway reaches a majority of the servers, and can search
 #[utoipa::path(get, path = "/health", security(()),
     responses((status = 200, description = "The gateway can serve", body = HealthResponse)))]
 pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> HandlerResult {
     state.audit_log.check_health()?;
-    match timeout(MONITORING_TIMEOUT, state.health_barrier.synchronize(&state.client)).await {
-        Ok(Ok(_)) => Ok(respond_with_json(&HealthResponse { status: "ok" })),
-        // The caller is not authenticated, so the cause, which can name servers, is left out.
-        _ => {
-            Err(ApiError::new(ErrorCode::Unavailable, "the gateway cannot read the cluster's log"))
-        }
+    let deadline = Instant::now() + MONITORING_TIMEOUT;
+    // The caller is not authenticated, so the cause, which can name servers, is left out.
+    let create_error = |message| ApiError::new(ErrorCode::Unavailable, message);
+    let barrier = timeout_at(deadline, state.health_barrier.synchronize(&state.client)).await;
+    if !matches!(barrier, Ok(Ok(()))) {
+        return Err(create_error("the gateway cannot read the cluster's log"));
     }
+    // Searches outlast a short load too, such as that after an import.
+    while !state.client.can_search() {
+        if Instant::now() >= deadline {
+            return Err(create_error(
+                "the gateway cannot search until it or another gateway has loaded an index",
+            ));
+        }
+        sleep(HEALTH_POLL_INTERVAL).await;
+    }
+    Ok(respond_with_json(&HealthResponse { status: "ok" }))
 }
 
 /// Get the state of the cluster and of each server

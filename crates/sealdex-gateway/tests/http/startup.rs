@@ -65,14 +65,18 @@ async fn gateway_whose_index_cannot_load_serves_everything_but_searches() {
     let (system, config) = start_indexed_cluster().await;
     refuse_requests(&system, is_segment_read);
     let api = system.start_gateway_with(config).await;
-    for route in ["GET /health", "GET /v1/status", "GET /v1/documents/a"] {
+    for route in ["GET /v1/status", "GET /v1/documents/a"] {
         api.request(route).expect_json().await;
     }
     api.put_document("b", json!({"keywords": ["x"]})).await;
     let create_search = || api.request("POST /v1/search").json(&json!({"query": "x"}));
-    create_search().expect_error(503, "no replica of segment").await;
+    tokio::join!(
+        create_search().expect_error(503, "no replica of segment"),
+        api.request("GET /health").expect_error(503, "cannot search")
+    );
 
     system.cluster.set_interceptor(0, None);
     wait_until(async || create_search().send().await.unwrap().status() == 200).await;
     assert_eq!(api.search_ids("x").await, ["a", "b"]);
+    api.request("GET /health").expect_json().await;
 }

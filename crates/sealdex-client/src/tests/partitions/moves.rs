@@ -3,8 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 
 use super::*;
+use crate::ownership::HolderRank;
 use crate::tests::key_rotation::finish_rotation;
 
 const DOCUMENT_COUNT: usize = 600;
@@ -141,16 +143,50 @@ async fn survivors_load_the_runs_of_both_owners_with_or_without_a_majority() {
     let (_fleet, mut gateways) = Fleet::start(5, 1).await;
     let snapshots = &gateways[0].0.snapshots;
     let foreign = snapshots.get_cached_catalog().runs.iter().find(|view| !view.is_local()).cloned();
-    let owners = snapshots.list_owners(&foreign.unwrap().run);
-    gateways.retain(|gateway| !owners.contains(&gateway.0.cluster.context.fingerprint));
+    let mut owners = snapshots.rank_holders(&foreign.unwrap().run);
+    owners.retain(|&(rank, _)| rank != HolderRank::ServingPeer);
+    gateways.retain(|gateway| owners.iter().all(|&(_, key)| key != gateway.get_fingerprint()));
     assert_eq!(gateways.len(), 3);
     search_during(&gateways, true, wait_for_division(&gateways)).await;
 
     gateways.truncate(1);
     gateways[0].put_document(create_document("d1", "all half1")).await.unwrap();
+    wait_until(async || !gateways[0].can_search()).await;
     let holds_all = async || !get_index_status(&gateways[0]).await.partitioned;
     search_during(&gateways, true, wait_until(holds_all)).await;
     assert_eq!(get_index_status(&gateways[0]).await.owner_count, 3);
+    wait_until(async || gateways[0].can_search()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_of_all_gateways_takes_over_the_slots_of_a_revoked_one() {
+    let (fleet, gateways) = Fleet::start(3, 1).await;
+    let lost_key = gateways[0].get_fingerprint();
+    drop(gateways);
+    let replacement = fleet.files.start_peer(fleet.create_config(), "replacement").await;
+    replacement.revoke_gateway(lost_key).await.unwrap();
+    wait_until(async || !get_index_status(&replacement).await.partitioned).await;
+    assert_eq!(list_matches(&replacement).await.unwrap(), list_expected_matches());
+}
+
+/// The start of a request to load the indexes of unpublished runs.
+#[derive(Serialize, Deserialize)]
+struct AnyPreload;
+
+impl crate::PeerRequest for AnyPreload {
+    const METHOD: &'static str = "preload-indexes";
+    type Reply = ();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn publication_does_not_await_the_timeout_for_one_gateway_that_never_loads() {
+    let (_fleet, gateways) = Fleet::start(3, 1).await;
+    let state = Arc::new(());
+    gateways[2].register_peer_handler(&state, |_, _, AnyPreload| std::future::pending());
+    let merge = merge_runs(&gateways[0], LEAF_DEPTH);
+    tokio::time::timeout(Duration::from_secs(55), merge)
+        .await
+        .expect("the preload's timeout is 60 s");
 }
 
 #[tokio::test(flavor = "multi_thread")]
