@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::health::{FailedChecks, ServerHealth};
 use crate::keyring::Keyring;
+use crate::tasks::TransferActivity;
 use crate::{Error, Result};
 
 /// The resources of one client that do not depend on the cluster's state.
@@ -25,6 +26,7 @@ pub struct Context {
     pub fingerprint: KeyFingerprint,
     pub(crate) seeds: Vec<ServerAddress>,
     pub(crate) health: ServerHealth,
+    pub(crate) transfers: TransferActivity,
     /// The runtime on which the client was created.
     runtime: Handle,
     shutdown: CancellationToken,
@@ -41,7 +43,10 @@ impl Context {
         let (health, runtime) = (ServerHealth::default(), Handle::current());
         let shutdown = CancellationToken::new();
         let guard = shutdown.clone().drop_guard();
-        (Arc::new(Self { keys, connections, fingerprint, seeds, health, runtime, shutdown }), guard)
+        let transfers = TransferActivity::default();
+        let context =
+            Self { keys, connections, fingerprint, seeds, health, transfers, runtime, shutdown };
+        (Arc::new(context), guard)
     }
 
     /// Runs `task` until it ends or the client is dropped.

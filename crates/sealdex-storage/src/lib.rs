@@ -9,6 +9,7 @@ mod object_reader;
 mod object_writer;
 pub mod rebalancing;
 pub mod repair_plan;
+mod replica_reader;
 mod segment_file;
 mod segment_writer;
 
@@ -18,9 +19,11 @@ use bytes::Bytes;
 pub use object_check::{Fragments, read_fragments};
 pub use object_reader::read_object;
 pub use object_writer::{ObjectWrite, get_data_fragment_count, rewrite_object, write_object};
+pub use replica_reader::ReplicaReader;
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::storage_message::{ChunkSource, FileKey, StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, SegmentId, ServerAddress};
+use sealdex_transport::transfer::{IDLE_TIMEOUT, estimate_transfer_time};
 use sealdex_transport::{CallError, Connections, Lane};
 pub use segment_file::{SegmentFile, SegmentSink};
 pub use segment_writer::write_segment;
@@ -76,9 +79,9 @@ pub async fn read_file(
     large_lane: Lane,
 ) -> Result<Bytes, CallError> {
     let length = range.end - range.start;
-    let (lane, timeout) = choose_lane(length, large_lane);
+    let (lane, idle_timeout) = choose_lane(length, large_lane);
     let request = Request::Storage(StorageRequest::Read { key, range });
-    let call = connections.call(server, lane, &request, timeout);
+    let call = connections.run_transfer(server, lane, &request, idle_timeout);
     let bulk_bytes = if lane == Lane::Bulk { length } else { 0 };
     match connections.get_download_window().run_transfer(bulk_bytes, call).await? {
         Response::Storage(StorageResponse::Data(data)) if data.len() as u64 == length => Ok(data),
@@ -89,35 +92,43 @@ pub async fn read_file(
     }
 }
 
-/// Sends `request`, with the lane and the timeout that suit a transfer of `byte_count` bytes.
+/// Sends `request`, with the lane and the idle timeout that suit a transfer of `byte_count` bytes.
 async fn call_storage(
     connections: &Connections,
     server: &ServerAddress,
     request: StorageRequest,
     byte_count: u64,
 ) -> Result<Response, CallError> {
-    let (lane, timeout) = choose_lane(byte_count, Lane::Bulk);
+    call_storage_on(connections, server, request, byte_count, Lane::Bulk).await
+}
+
+/// Like [`call_storage`], with `large_lane` for a large transfer. Only [`Lane::Bulk`] has a window.
+async fn call_storage_on(
+    connections: &Connections,
+    server: &ServerAddress,
+    request: StorageRequest,
+    byte_count: u64,
+    large_lane: Lane,
+) -> Result<Response, CallError> {
+    let (lane, idle_timeout) = choose_lane(byte_count, large_lane);
     let sent_bytes = match &request {
+        _ if lane != Lane::Bulk => 0,
         StorageRequest::WriteFragment { data, .. }
         | StorageRequest::WriteChunk { source: ChunkSource::Inline(data), .. } => data.len() as u64,
         _ => 0,
     };
     let request = Request::Storage(request);
-    let call = connections.call(server, lane, &request, timeout);
+    let call = connections.run_transfer(server, lane, &request, idle_timeout);
     connections.get_upload_window().run_transfer(sent_bytes, call).await
 }
 
-/// Returns the lane and the timeout for a transfer of `byte_count` bytes.
+/// Returns the lane and the idle timeout for a transfer of `byte_count` bytes. The connection is idle
+/// while the server reads, writes or checks them.
 fn choose_lane(byte_count: u64, large_lane: Lane) -> (Lane, Duration) {
     match byte_count {
         0..=MAX_INTERACTIVE_BYTES => (Lane::Interactive, Duration::from_secs(5)),
-        _ => (large_lane, Duration::from_secs(20) + estimate_transfer_time(byte_count)),
+        _ => (large_lane, IDLE_TIMEOUT + estimate_transfer_time(byte_count)),
     }
-}
-
-/// Returns the time to transfer `byte_count` bytes at 25 MB/s, the rate of a busy connection.
-fn estimate_transfer_time(byte_count: u64) -> Duration {
-    Duration::from_micros(byte_count / 25)
 }
 
 /// Runs `code`, which processes `byte_count` bytes, without stalling the runtime.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -12,12 +11,10 @@ use sealdex_protocol::ObjectId;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::membership::{Member, Membership};
 use sealdex_protocol::storage_message::FileKey;
+use sealdex_transport::transfer::HedgeTimer;
 use sealdex_transport::{Connections, Lane};
 
-use super::{Failures, StorageError, erasure, estimate_transfer_time, read_file, run_coding};
-
-/// The least time without a response after which other fragments are requested.
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
+use super::{Failures, MAX_INTERACTIVE_BYTES, StorageError, erasure, read_file, run_coding};
 
 /// Reads `range` of `object`. Large parts use `large_lane`.
 ///
@@ -110,9 +107,12 @@ impl ObjectReader<'_> {
         // A hedge reads `data_count` times the columns. If congestion caused the delay, an early or
         // repeated hedge would feed it.
         let hedge_bytes = (columns.end - columns.start) * self.data_count as u64;
-        let mut hedge_delay = HEDGE_DELAY + 2 * estimate_transfer_time(hedge_bytes);
+        let is_large = columns.end - columns.start > MAX_INTERACTIVE_BYTES;
+        let gate = is_large.then(|| self.connections.get_hedge_gate(self.large_lane));
+        let mut hedges = HedgeTimer::start(gate, hedge_bytes);
         while received_parts.len() < parts.len() {
             if received_columns.len() >= self.data_count {
+                hedges.record_win();
                 return self.decode_parts(received_columns, &columns, &parts).await;
             }
             while is_decoding
@@ -122,12 +122,16 @@ impl ObjectReader<'_> {
                 awaited.insert(index);
                 calls.push(read_fragment(index, columns.clone()));
             }
-            let Ok(response) = tokio::time::timeout(hedge_delay, calls.next()).await else {
-                is_decoding = true;
-                awaited.clear();
-                hedge_delay *= 4;
-                continue;
+            let response = tokio::select! {
+                biased;
+                response = calls.next() => response,
+                () = hedges.wait_for_hedge(), if !alternatives.is_empty() => {
+                    is_decoding = true;
+                    awaited.clear();
+                    continue;
+                }
             };
+            hedges.postpone_hedge();
             let Some((index, range, result)) = response else {
                 return Err(StorageError::ObjectUnreadable { object: self.object, cause });
             };

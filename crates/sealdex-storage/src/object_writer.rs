@@ -42,11 +42,11 @@ use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::membership::{Member, MemberState, Membership};
 use sealdex_protocol::storage_message::{DiskReserve, FileKey, NewFile, StorageRequest};
 use sealdex_protocol::{ObjectId, SessionId};
-use sealdex_transport::Connections;
+use sealdex_transport::{Connections, Lane};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Failures, StorageError, call_storage, erasure, estimate_transfer_time, health, run_coding,
+    Failures, StorageError, call_storage_on, erasure, estimate_transfer_time, health, run_coding,
 };
 
 /// The least time for which a durable write waits for its remaining fragments.
@@ -104,8 +104,20 @@ impl ObjectWrite {
         membership: &Membership,
         min_data_count: usize,
     ) -> Result<ObjectLayout, StorageError> {
+        self.write_on_lane(connections, membership, min_data_count, Lane::Bulk).await
+    }
+
+    /// Like [`Self::write_durably`], with `large_lane` for large fragments.
+    pub async fn write_on_lane(
+        self,
+        connections: &Connections,
+        membership: &Membership,
+        min_data_count: usize,
+        large_lane: Lane,
+    ) -> Result<ObjectLayout, StorageError> {
         let Self { session, object, data, reserve } = self;
-        let writer = ObjectWriter { connections, membership, session, object, data, reserve };
+        let writer =
+            ObjectWriter { connections, membership, session, object, data, reserve, large_lane };
         writer.write_durably(min_data_count).await
     }
 }
@@ -134,6 +146,7 @@ struct ObjectWriter<'a> {
     object: ObjectId,
     data: Bytes,
     reserve: DiskReserve,
+    large_lane: Lane,
 }
 
 impl ObjectWriter<'_> {
@@ -210,7 +223,7 @@ impl ObjectWriter<'_> {
             let Member { id, address, .. } = servers[index];
             let file = NewFile { key, length, session, server: *id, is_repair };
             let request = StorageRequest::WriteFragment { file, data };
-            let call = call_storage(connections, address, request, length);
+            let call = call_storage_on(connections, address, request, length, self.large_lane);
             calls.push(async move { (index, call.await) });
         }
 

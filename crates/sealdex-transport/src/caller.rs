@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -38,8 +39,29 @@ type CallResult = Result<Vec<u8>, CallError>;
 struct QueuedCall {
     frame: OutgoingFrame,
     max_reply_bytes: usize,
+    idle_timeout: Option<Duration>,
     result_sender: oneshot::Sender<CallResult>,
     _queue_permit: OwnedSemaphorePermit,
+}
+
+/// A call that has been passed to the channel. Times are those of [`CallerTask::clock`].
+struct SentCall {
+    max_reply_bytes: usize,
+    /// Set for a transfer.
+    idle_timeout: Option<Duration>,
+    /// `None` after a timeout. The reply may still arrive.
+    result_sender: Option<oneshot::Sender<CallResult>>,
+    send_time: Duration,
+    /// When the reply to a later call had arrived, which shows that the server has read this one.
+    overtaken_time: Option<Duration>,
+}
+
+impl SentCall {
+    fn send_result(&mut self, result: CallResult) {
+        if let Some(sender) = self.result_sender.take() {
+            _ = sender.send(result);
+        }
+    }
 }
 
 /// A handle to the task that owns a connection. Dropping it closes the connection.
@@ -49,6 +71,7 @@ pub(super) struct RpcCaller {
     /// Bounded in bytes by `queue_capacity`.
     queue: mpsc::UnboundedSender<QueuedCall>,
     queue_capacity: Arc<Semaphore>,
+    progress_bytes: Arc<AtomicU64>,
 }
 
 /// Tries `addresses` in order. Each has its own timeout, so one that drops packets hides no later one.
@@ -89,22 +112,39 @@ impl RpcCaller {
             .ok_or_else(|| io::Error::other("its key differs from the one in the membership"))?;
         stream.write_u8(lane as u8).await?;
         let (sender, queue) = mpsc::unbounded_channel();
-        let channel = Channel::new(stream);
+        let (channel, progress_bytes) = (Channel::new(stream), Arc::<AtomicU64>::default());
         Ok((
             Self {
                 server_key,
                 queue: sender,
                 queue_capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+                progress_bytes: progress_bytes.clone(),
             },
-            CallerTask { channel, lane, queue, unanswered_calls: HashMap::default() },
+            CallerTask {
+                channel,
+                lane,
+                queue,
+                unanswered_calls: HashMap::default(),
+                clock: Duration::ZERO,
+                latest_answered: (0, Duration::ZERO),
+                reply_bytes: 0,
+                progress_bytes,
+            },
         ))
     }
 
-    /// Queues `request`. If this future is dropped, the request is not sent.
+    /// Returns the bytes of requests and replies that the connection has carried. A transfer waits
+    /// behind other calls, so their bytes are its progress too. Heartbeats are not.
+    pub fn count_progress_bytes(&self) -> u64 {
+        self.progress_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Queues `request`, which is a transfer if it has an `idle_timeout`. If this future is dropped, the request is not sent.
     pub async fn send_request(
         &self,
         request: &Request,
         max_reply_bytes: usize,
+        idle_timeout: Option<Duration>,
     ) -> Result<oneshot::Receiver<CallResult>, CallError> {
         let length = OutgoingFrame::measure_payload(request)
             .map_err(|error| CallError::NotSent { reason: error.to_string() })?;
@@ -114,6 +154,7 @@ impl RpcCaller {
         let call = QueuedCall {
             frame: OutgoingFrame::encode(request, length),
             max_reply_bytes,
+            idle_timeout,
             result_sender,
             _queue_permit: permit.expect("the semaphore is never closed"),
         };
@@ -129,9 +170,16 @@ pub(super) struct CallerTask {
     channel: Channel,
     lane: Lane,
     queue: mpsc::UnboundedReceiver<QueuedCall>,
-    /// Includes cancelled calls. The server bounds their number: it stops reading. Each has the
-    /// most bytes of its reply.
-    unanswered_calls: HashMap<u64, (oneshot::Sender<CallResult>, usize)>,
+    /// Includes cancelled calls. The server bounds their number: it stops reading.
+    unanswered_calls: HashMap<u64, SentCall>,
+    /// A sum of ticks, not elapsed time: a pause of this process is not the server's delay.
+    clock: Duration,
+    /// The highest ID of an answered call, and when that was sent.
+    latest_answered: (u64, Duration),
+    /// The payload bytes of the answered calls.
+    reply_bytes: u64,
+    /// See [`RpcCaller::count_progress_bytes`].
+    progress_bytes: Arc<AtomicU64>,
 }
 
 impl CallerTask {
@@ -139,11 +187,12 @@ impl CallerTask {
     pub async fn exchange_frames(&mut self) -> io::Result<()> {
         let traffic = if self.lane == Lane::Bulk { &BULK_TRAFFIC } else { &FOREGROUND_TRAFFIC };
         let mut last_call_id = HEARTBEAT_CALL_ID;
-        // A sum of ticks, not elapsed time: a pause of this process is not the server's silence.
         let mut silence = Duration::ZERO;
         loop {
             let get_limit = |call_id| {
-                self.unanswered_calls.get(&call_id).map_or(SMALL_REPLY_BYTES, |&(_, limit)| limit)
+                self.unanswered_calls
+                    .get(&call_id)
+                    .map_or(SMALL_REPLY_BYTES, |call| call.max_reply_bytes)
             };
             tokio::select! {
                 biased;
@@ -154,7 +203,13 @@ impl CallerTask {
                         last_call_id += 1;
                         traffic.record_request(call.frame.count_bytes());
                         self.channel.queue_frame(last_call_id, call.frame);
-                        self.unanswered_calls.insert(last_call_id, (call.result_sender, call.max_reply_bytes));
+                        self.unanswered_calls.insert(last_call_id, SentCall {
+                            max_reply_bytes: call.max_reply_bytes,
+                            idle_timeout: call.idle_timeout,
+                            result_sender: Some(call.result_sender),
+                            send_time: self.clock,
+                            overtaken_time: None,
+                        });
                     }
                 }
                 event = self.channel.next_event(Some(&get_limit)) => match event? {
@@ -164,13 +219,16 @@ impl CallerTask {
                     }
                     Event::Frame { call_id, payload } => {
                         traffic.record_response(HEADER_BYTES + payload.len());
-                        if let Some((result_sender, _)) = self.unanswered_calls.remove(&call_id) {
-                            let _ = result_sender.send(Ok(payload));
+                        if let Some(mut call) = self.unanswered_calls.remove(&call_id) {
+                            self.latest_answered = self.latest_answered.max((call_id, call.send_time));
+                            self.reply_bytes += payload.len() as u64;
+                            call.send_result(Ok(payload));
                         }
                     }
                     Event::Drained => {}
                     Event::Tick(_) if self.unanswered_calls.is_empty() => silence = Duration::ZERO,
                     Event::Tick(activity) => {
+                        self.record_tick();
                         silence += TICK_INTERVAL;
                         if activity.has_received {
                             silence = Duration::ZERO;
@@ -185,10 +243,31 @@ impl CallerTask {
         }
     }
 
+    /// Publishes the progress, and fails the transfers that the server itself delays. On a busy
+    /// connection, the bytes of later calls would keep those waiting without end.
+    fn record_tick(&mut self) {
+        self.clock += TICK_INTERVAL;
+        let arriving = self.channel.get_partial_frame();
+        let arriving = arriving.filter(|(call_id, _)| self.unanswered_calls.contains_key(call_id));
+        let received_bytes = self.reply_bytes + arriving.map_or(0, |(_, length)| length as u64);
+        let byte_count = received_bytes + self.channel.count_delivered_bytes();
+        self.progress_bytes.store(byte_count, Ordering::Relaxed);
+        let (latest_id, latest_send_time) = self.latest_answered;
+        for (&call_id, call) in &mut self.unanswered_calls {
+            if let Some(idle_timeout) = call.idle_timeout
+                && call_id < latest_id
+                && arriving.is_none_or(|(arriving_id, _)| arriving_id != call_id)
+                && latest_send_time >= *call.overtaken_time.get_or_insert(self.clock) + idle_timeout
+            {
+                call.send_result(Err(CallError::Timeout));
+            }
+        }
+    }
+
     /// Answers all calls of one tick with `refusal`, which also limits the rate of handshakes.
     async fn refuse_calls(&mut self, refusal: &[u8]) {
-        for (_, (result_sender, _)) in self.unanswered_calls.drain() {
-            let _ = result_sender.send(Ok(refusal.to_vec()));
+        for (_, mut call) in self.unanswered_calls.drain() {
+            call.send_result(Ok(refusal.to_vec()));
         }
         let answer_queued = async {
             while let Some(call) = self.queue.recv().await {
@@ -204,8 +283,8 @@ impl CallerTask {
         while let Ok(call) = self.queue.try_recv() {
             let _ = call.result_sender.send(Err(CallError::NotSent { reason: reason.into() }));
         }
-        for (result_sender, _) in self.unanswered_calls.into_values() {
-            let _ = result_sender.send(Err(CallError::Disconnected { reason: reason.into() }));
+        for mut call in self.unanswered_calls.into_values() {
+            call.send_result(Err(CallError::Disconnected { reason: reason.into() }));
         }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::mem;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -47,6 +48,14 @@ pub(super) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStr
     let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME);
     socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
     Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+}
+
+/// Returns the bytes in the send buffer of `socket`, or 0 if the system does not tell.
+fn count_unacknowledged_bytes(socket: &TcpStream) -> u64 {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: The descriptor is open, and this request writes at most one `c_int`.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    byte_count.try_into().unwrap_or(0)
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -152,6 +161,7 @@ pub(super) struct Channel {
     has_buffered_input: bool,
     queue: VecDeque<io::Cursor<Vec<u8>>>,
     queued_bytes: usize,
+    written_bytes: u64,
     bytes_since_yield: usize,
     activity: Activity,
     tick_timer: Pin<Box<Sleep>>,
@@ -171,6 +181,7 @@ impl Channel {
             has_buffered_input: false,
             queue: VecDeque::new(),
             queued_bytes: 0,
+            written_bytes: 0,
             bytes_since_yield: 0,
             activity: Activity::default(),
             tick_timer: Box::pin(tokio::time::sleep(TICK_INTERVAL)),
@@ -181,6 +192,18 @@ impl Channel {
     /// Bytes of frames that are not yet written. The owner of the channel bounds them.
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
+    }
+
+    /// Returns about how many bytes of frames the peer's machine has acknowledged.
+    pub fn count_delivered_bytes(&self) -> u64 {
+        let socket = self.stream.get_ref().0.get_ref();
+        self.written_bytes.saturating_sub(count_unacknowledged_bytes(socket))
+    }
+
+    /// Returns the call ID and the received payload bytes of the frame that is arriving.
+    pub fn get_partial_frame(&self) -> Option<(u64, usize)> {
+        let call_id = self.decoder.header.get(LENGTH_BYTES..HEADER_BYTES)?.get_u64_le();
+        Some((call_id, self.decoder.payload.len()))
     }
 
     pub fn queue_frame(&mut self, call_id: u64, OutgoingFrame(mut bytes): OutgoingFrame) {
@@ -260,6 +283,7 @@ impl Channel {
     fn advance_queue(&mut self, mut byte_count: usize) {
         self.activity.has_sent = true;
         self.queued_bytes -= byte_count;
+        self.written_bytes += byte_count as u64;
         self.bytes_since_yield += byte_count;
         while let Some(frame) = self.queue.front_mut() {
             if byte_count < frame.remaining() {

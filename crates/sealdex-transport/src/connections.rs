@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::{KeyFingerprint, ServerAddress, codec};
@@ -16,6 +17,7 @@ use tokio_rustls::TlsConnector;
 use super::caller::RpcCaller;
 use super::{BulkWindow, CallError, Callee, Lane};
 use crate::tls::{TlsError, TlsIdentity};
+use crate::transfer::{HedgeGate, run_while_progressing};
 
 /// Time after a failed connection attempt in which calls fail without another attempt.
 const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
@@ -56,6 +58,7 @@ struct Pool {
     endpoints: RwLock<HashMap<ServerAddress, [Arc<Endpoint>; LANE_COUNT]>>,
     upload_window: BulkWindow,
     download_window: BulkWindow,
+    hedge_gates: [HedgeGate; LANE_COUNT],
 }
 
 impl Connections {
@@ -82,6 +85,7 @@ impl Connections {
             endpoints: RwLock::default(),
             upload_window: BulkWindow::default(),
             download_window: BulkWindow::default(),
+            hedge_gates: Default::default(),
         }))
     }
 
@@ -93,6 +97,11 @@ impl Connections {
     /// Returns the window of large responses on [`Lane::Bulk`].
     pub fn get_download_window(&self) -> &BulkWindow {
         &self.0.download_window
+    }
+
+    /// Returns the gate of the large reads on `lane`.
+    pub fn get_hedge_gate(&self, lane: Lane) -> &HedgeGate {
+        &self.0.hedge_gates[lane as usize]
     }
 
     /// Makes each later handshake require the key that `lookup` returns for the server's number.
@@ -122,30 +131,33 @@ impl Connections {
         request: &Request,
         timeout: Duration,
     ) -> Result<Response, CallError> {
-        let (limits, mut is_queued) = (request.get_reply_limits(), false);
+        let mut is_queued = false;
         let exchange = async {
-            let result_receiver = self
-                .get_caller(server, lane)
-                .await?
-                .send_request(request, limits.max_bytes)
-                .await?;
-            is_queued = true;
-            let result = result_receiver.await;
-            result
-                .map_err(|_| CallError::Disconnected { reason: "the connection closed".into() })?
+            let caller = self.get_caller(server, lane).await?;
+            exchange_messages(&caller, request, None, &mut is_queued).await
         };
-        let payload = match tokio::time::timeout(timeout, exchange).await {
-            Ok(result) => result?,
-            Err(_) if is_queued => return Err(CallError::Timeout),
-            Err(_) => {
-                let reason = format!("{} accepted no request for {timeout:?}", server.address);
-                return Err(CallError::NotSent { reason });
-            }
-        };
-        let result: Result<Response, ServerError> =
-            codec::decode_untrusted(&payload, limits.max_field_bytes)
-                .map_err(|error| CallError::Disconnected { reason: error.to_string() })?;
-        Ok(result?)
+        let result = tokio::time::timeout(timeout, exchange).await;
+        result.unwrap_or_else(|_| Err(describe_timeout(server, timeout, is_queued)))
+    }
+
+    /// Like [`Self::call`], for a large request or response. It takes as long as the link needs, and
+    /// fails when the connection carries nothing, or the server withholds the reply, for `idle_timeout`.
+    pub fn run_transfer<'a>(
+        &'a self,
+        server: &'a ServerAddress,
+        lane: Lane,
+        request: &'a Request,
+        idle_timeout: Duration,
+    ) -> BoxFuture<'a, Result<Response, CallError>> {
+        Box::pin(async move {
+            let caller = tokio::time::timeout(idle_timeout, self.get_caller(server, lane)).await;
+            let caller = caller.map_err(|_| describe_timeout(server, idle_timeout, false))??;
+            let mut is_queued = false;
+            let exchange = exchange_messages(&caller, request, Some(idle_timeout), &mut is_queued);
+            let count_bytes = || caller.count_progress_bytes();
+            let result = run_while_progressing(idle_timeout, count_bytes, exchange).await;
+            result.unwrap_or_else(|_| Err(describe_timeout(server, idle_timeout, is_queued)))
+        })
     }
 
     async fn get_caller(
@@ -199,6 +211,32 @@ impl Connections {
         tokio::task::yield_now().await;
         Err(CallError::NotSent { reason: reason.to_string() })
     }
+}
+
+/// Sets `is_queued` once the server may receive `request`.
+async fn exchange_messages(
+    caller: &RpcCaller,
+    request: &Request,
+    idle_timeout: Option<Duration>,
+    is_queued: &mut bool,
+) -> Result<Response, CallError> {
+    let limits = request.get_reply_limits();
+    let result_receiver = caller.send_request(request, limits.max_bytes, idle_timeout).await?;
+    *is_queued = true;
+    let payload = result_receiver
+        .await
+        .map_err(|_| CallError::Disconnected { reason: "the connection closed".into() })??;
+    let result: Result<Response, ServerError> =
+        codec::decode_untrusted(&payload, limits.max_field_bytes)
+            .map_err(|error| CallError::Disconnected { reason: error.to_string() })?;
+    Ok(result?)
+}
+
+fn describe_timeout(server: &ServerAddress, timeout: Duration, is_queued: bool) -> CallError {
+    if is_queued {
+        return CallError::Timeout;
+    }
+    CallError::NotSent { reason: format!("{} accepted no request for {timeout:?}", server.address) }
 }
 
 /// Returns whether the caller must start a connection attempt, and records it in `state`.

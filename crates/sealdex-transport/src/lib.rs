@@ -16,6 +16,7 @@ pub mod process;
 pub mod runtimes;
 pub mod tls;
 pub mod traffic;
+pub mod transfer;
 pub mod waits;
 
 use std::time::Duration;

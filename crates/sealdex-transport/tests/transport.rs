@@ -13,7 +13,9 @@ use sealdex_protocol::limits::MAX_FRAME_BYTES;
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
 use sealdex_transport::tls::{CertificateAuthority, TlsIdentity};
 use sealdex_transport::{CallError, Connections, Handler, Lane, ReservedPort, serve};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -303,4 +305,66 @@ async fn oversize_messages_and_panics_fail_only_their_own_call() {
         assert!(matches!(result, Err(CallError::Server(ServerError::Internal { .. }))), "{body}");
     }
     assert_eq!(call_echo(&connections, &server.address, "vote").await.unwrap(), "vote");
+}
+
+/// Returns the address of a proxy to `server` for one connection, with 2 MiB/s in each direction.
+async fn start_slow_link(server: &ServerAddress) -> ServerAddress {
+    async fn copy_slowly(
+        mut source: ReadHalf<'_>,
+        mut target: WriteHalf<'_>,
+    ) -> std::io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        while let length @ 1.. = source.read(&mut buffer).await? {
+            target.write_all(&buffer[..length]).await?;
+            tokio::time::sleep(Duration::from_micros(length as u64 / 2)).await;
+        }
+        Ok(())
+    }
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(128 << 10).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(1).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let mut callee = TcpStream::connect(&server.address).await.unwrap();
+    tokio::spawn(async move {
+        let mut caller = listener.accept().await.unwrap().0;
+        let ((requests, to_caller), (responses, to_callee)) = (caller.split(), callee.split());
+        _ = tokio::join!(copy_slowly(requests, to_callee), copy_slowly(responses, to_caller));
+    });
+    ServerAddress { number: server.number, address }
+}
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[tokio::test]
+async fn transfers_that_share_a_slow_link_outlast_their_idle_timeout() {
+    let (_, server, connections) = start_pair();
+    let address = start_slow_link(&server.address).await;
+    let requests = [6 << 20, 100].map(|length| Request::Consensus(vec![0; length].into()));
+    let transfers = requests
+        .iter()
+        .map(|request| connections.run_transfer(&address, Lane::Bulk, request, IDLE_TIMEOUT));
+    for result in join_all(transfers).await {
+        result.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn withheld_reply_fails_despite_heartbeats_and_other_traffic() {
+    let (_, server, connections) = start_pair();
+    let (blocked, other) = (Request::Consensus("block".into()), vec![40; 1 << 20]);
+    let other = Request::Consensus(other.into());
+    let run_transfer =
+        |lane| connections.run_transfer(&server.address, lane, &blocked, IDLE_TIMEOUT);
+    let send_others = async {
+        loop {
+            connections.call(&server.address, Lane::Bulk, &other, TIMEOUT).await.unwrap();
+        }
+    };
+    tokio::select! {
+        results = join_all([Lane::Large, Lane::Bulk].map(run_transfer)) => {
+            assert!(matches!(results[..], [Err(CallError::Timeout), Err(CallError::Timeout)]), "{results:?}");
+        }
+        _ = tokio::time::timeout(TIMEOUT, send_others) => panic!("a transfer did not fail"),
+    }
 }

@@ -13,14 +13,17 @@ use crate::Result;
 use crate::packs::{plan_packing, rewrite_packs};
 
 const PACKING_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval doubles up to this after each failure, as an attempt may send whole packs.
+const MAX_BACKOFF: Duration = Duration::from_secs(60);
 pub(super) const MAX_CONCURRENT_REWRITES: usize = 2;
 
 impl Indexer {
     pub(super) async fn run_packing(self: Arc<Self>) {
         // What the last plan was made from, if it was empty. A plan visits every pack.
         let mut idle_version = None;
+        let mut interval = PACKING_INTERVAL;
         loop {
-            tokio::time::sleep(PACKING_INTERVAL).await;
+            tokio::time::sleep(interval).await;
             let version = self.cluster.read_state(|state| {
                 let packs = &state.added.packs;
                 Some((packs.uploaded_bytes, packs.copied_bytes, state.list_pack_boundaries()))
@@ -29,8 +32,14 @@ impl Indexer {
                 continue;
             }
             match self.pack_small_uploads().await {
-                Ok(interval_count) => idle_version = version.filter(|_| interval_count == 0),
-                Err(error) => tracing::warn!(task = "packing", %error, "failed"),
+                Ok(interval_count) => {
+                    idle_version = version.filter(|_| interval_count == 0);
+                    interval = PACKING_INTERVAL;
+                }
+                Err(error) => {
+                    tracing::warn!(task = "packing", %error, "failed");
+                    interval = MAX_BACKOFF.min(2 * interval);
+                }
             }
         }
     }

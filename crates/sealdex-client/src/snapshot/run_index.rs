@@ -1,10 +1,12 @@
 //! What a client holds to search one run.
 
+use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_scheme::facets::{FacetIndex, NameCipher, encode_facet_section, expand_facet_section};
 use sealdex_scheme::keys::{Keys, LookupKeys};
@@ -12,16 +14,18 @@ use sealdex_scheme::ordinals::Ordinals;
 use sealdex_scheme::ranking::{RankingIndex, encode_ranking_index};
 use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
 use sealdex_scheme::segment::{AttachmentSection, SchemeError, SegmentReader, TextIndex};
-use sealdex_transport::Lane;
+use sealdex_transport::transfer::IDLE_TIMEOUT;
+use tokio::time::Instant;
 
 use super::keystream::Keystream;
 use super::table_store::TableStore;
-use crate::cluster::{Cluster, Fanout, run_blocking};
+use crate::cluster::{Cluster, POLL_INTERVAL, run_blocking};
 use crate::record::Record;
 use crate::{Error, Result};
 
 /// The number of parts of one resident index that are read at once.
 const MAX_CONCURRENT_PARTS: usize = 2;
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 pub(crate) struct RunIndex {
     pub resident: Arc<ResidentIndex>,
@@ -98,16 +102,13 @@ impl RunIndex {
         let segment = &run.segment;
         let keys = &cluster.keys.derive_run_keys(run.id, key_epoch)?;
         let request = SegmentReader::create_summary_request();
-        let reader = read_segment(cluster, segment, request, |reply| {
-            SegmentReader::open(keys, segment.id.0, reply)
-        })
-        .await?;
-        let reader = Box::new(reader);
+        let open_reader = |reply: &[u8]| SegmentReader::open(keys, segment.id.0, reply);
+        let reader = cluster.servers.read_segment_part(segment, request.into(), open_reader);
+        let reader = Box::new(reader.boxed().await?);
         let read_part = |index| {
-            let reader = &reader;
-            read_segment(cluster, segment, reader.create_resident_request(index), move |reply| {
-                reader.decrypt_resident_part(keys, index, reply)
-            })
+            let (reader, request) = (&reader, reader.create_resident_request(index).into());
+            let decrypt_part = move |reply: &[u8]| reader.decrypt_resident_part(keys, index, reply);
+            read_later_part(cluster, segment, request, decrypt_part).boxed()
         };
         let read_parts = async {
             let reads = Vec::from_iter((0..reader.count_resident_parts()).map(read_part));
@@ -174,13 +175,31 @@ fn open_ranking_index(
     Ok(RankingIndex::open(&stored.plaintext, stored.file, resident.document_count()))
 }
 
-async fn read_segment<T>(
+/// Reads a part of `segment` after others have been received. A failure would discard those, so it
+/// is retried for [`IDLE_TIMEOUT`], unless the segment is lost or replaced.
+async fn read_later_part<T>(
     cluster: &Cluster,
     segment: &SegmentLayout,
-    request: Vec<u8>,
+    request: Bytes,
     check_reply: impl Fn(&[u8]) -> Result<T, SchemeError>,
 ) -> Result<T> {
-    let mut fanout = Fanout::new(&cluster.servers, Lane::Large);
-    fanout.add_request(segment, request.into());
-    Ok(fanout.collect_replies(|_, reply| check_reply(&reply.body)).await?.remove(0))
+    let (mut segment, mut backoff) = (Cow::Borrowed(segment), POLL_INTERVAL);
+    let mut deadline = None;
+    loop {
+        let read = cluster.servers.read_segment_part(&segment, request.clone(), &check_reply);
+        let error = match read.await {
+            Ok(part) => return Ok(part),
+            Err(error) => error,
+        };
+        let deadline = *deadline.get_or_insert_with(|| Instant::now() + IDLE_TIMEOUT);
+        let latest = cluster.read_state(|state| {
+            state.catalog.find_segment(segment.id).map(|run| run.segment.clone())
+        });
+        match latest.filter(|latest| cluster.servers.has_usable_replica(latest)) {
+            Some(latest) if Instant::now() < deadline => segment = Cow::Owned(latest),
+            _ => return Err(error.into()),
+        }
+        tokio::time::sleep(backoff).await;
+        backoff = MAX_BACKOFF.min(2 * backoff);
+    }
 }

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Task};
-use sealdex_protocol::message::Request;
+use sealdex_protocol::message::{Request, ServerError};
 use sealdex_testkit::Interceptor;
 use sealdex_transport::BulkWindow;
 use tokio::task::unconstrained;
@@ -85,4 +85,29 @@ async fn large_rebuilt_segment_is_uploaded_once_and_copied_by_the_servers() {
         wait_until(async || load_run().await.run.segment.replicas.len() == 3).await;
     }
     assert_eq!(search_ids(&client, "all").await, ["d0", "d1", "d2"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn index_load_keeps_what_it_has_received_when_a_part_fails() {
+    let (servers, writer) = start_cluster(1).await;
+    import_documents(&writer, create_corpus(3)).await;
+    assert_eq!(search_ids(&writer, "all").await.len(), 3);
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let recorded = requests.clone();
+    let fail_first_part: Interceptor = Arc::new(move |request| {
+        let Request::Evaluate(reads) = request else { return Box::new(|_| ()) };
+        recorded.lock().extend(reads.iter().map(|read| read.body.clone()));
+        match !reads.is_empty() && recorded.lock().len() == 2 {
+            true => Box::new(|result| *result = Err(ServerError::Overloaded)),
+            false => Box::new(|_| ()),
+        }
+    });
+    servers.set_interceptor(0, Some(fail_first_part));
+    let client = create_passive_client(&servers);
+    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+    catalog.load_runs(&client.0.cluster).await.unwrap();
+    let [summary, failed_part, repeated_part] = &requests.lock()[..] else {
+        panic!("{requests:?}")
+    };
+    assert!(summary != failed_part && failed_part == repeated_part);
 }

@@ -11,6 +11,7 @@ pub(crate) mod output;
 pub(crate) mod quarantine;
 pub(crate) mod relabeled;
 pub(crate) mod restored_settings;
+mod s3_client;
 pub(crate) mod stored_files;
 pub(crate) mod stores;
 pub(crate) mod version_set;

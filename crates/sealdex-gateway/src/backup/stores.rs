@@ -6,24 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use http_body_util::BodyExt;
 use object_store::aws::AmazonS3Builder;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::{ObjectStore, RetryConfig};
 use serde::Deserialize;
 
+use super::s3_client::{DirectClient, IDLE_TIMEOUT};
 use crate::error::{ApiError, ErrorCode};
 
 /// The file that tells a directory store from the empty mount point below it. An operator creates
 /// it, because a gateway cannot know whether the file system is mounted.
 pub const STORE_MARKER_NAME: &str = ".sealdex-store";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// For one chunk. A slower store fails the task, which runs again.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A request is not retried after this long, because its signature expires after 15 minutes.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_RETRIES: usize = 5;
 
 /// Where backups are stored. Every gateway must reach the same files under the store's name.
@@ -128,8 +125,7 @@ impl S3Config {
         let mut http = reqwest::Client::builder()
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(REQUEST_TIMEOUT);
+            .connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &self.ca_file {
             let pem =
                 std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -147,8 +143,12 @@ impl S3Config {
             .with_allow_http(true)
             .with_region(&self.region)
             .with_bucket_name(&self.bucket)
-            .with_retry(RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() })
-            .with_http_connector(DirectClient(http.build()?))
+            .with_retry(RetryConfig {
+                max_retries: MAX_RETRIES,
+                retry_timeout: RETRY_TIMEOUT,
+                ..RetryConfig::default()
+            })
+            .with_http_connector(DirectClient { client: http.build()?, idle_timeout: IDLE_TIMEOUT })
             .build()?;
         Ok(Arc::new(PrefixStore::new(store, &*self.prefix)))
     }
@@ -164,33 +164,5 @@ impl Credential {
         };
         ensure!(!value.trim().is_empty(), "it is empty");
         Ok(value.trim().to_owned())
-    }
-}
-
-/// Unlike the client of `object_store`, it follows no redirect and uses no proxy.
-#[derive(Clone, Debug)]
-struct DirectClient(reqwest::Client);
-
-impl HttpConnector for DirectClient {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.clone()))
-    }
-}
-
-#[async_trait::async_trait]
-impl HttpService for DirectClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        // Every request is idempotent, so all may be retried.
-        let convert_error = |error: reqwest::Error| {
-            HttpError::new_boxed(
-                HttpErrorKind::Request,
-                format!("{:#}", anyhow::Error::from(error.without_url())).into(),
-            )
-        };
-        let request = request.map(reqwest::Body::wrap).try_into().map_err(convert_error)?;
-        let response =
-            axum::http::Response::from(self.0.execute(request).await.map_err(convert_error)?);
-        Ok(response
-            .map(|body| object_store::client::HttpResponseBody::new(body.map_err(convert_error))))
     }
 }

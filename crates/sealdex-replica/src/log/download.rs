@@ -15,13 +15,14 @@ use sealdex_protocol::limits::{CHUNK_BYTES, MAX_STATE_BYTES};
 use sealdex_protocol::message::{Changes, Request, Response, Witness};
 use sealdex_protocol::{ServerAddress, codec};
 use sealdex_transport::Lane;
+use sealdex_transport::transfer::read_from_any;
 
 use super::Log;
 use crate::tasks::run_blocking;
 use crate::{Error, Result};
 
 /// Includes the time in which a server encodes its state.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The followers that are tried before the leader.
 const MAX_FOLLOWER_COUNT: usize = 2;
 
@@ -128,12 +129,12 @@ impl Log {
         end_index: u64,
     ) -> Result<(Vec<HashedProposal>, ChainHead)> {
         let (mut proposals, mut byte_count) = (Vec::new(), 0);
-        let mut remaining = sources.addresses;
+        let mut first_index = 0;
         while head.index < end_index {
             let missing_count = (end_index - head.index) as usize;
             let chunk = self.read_chunk(
                 sources,
-                &mut remaining,
+                &mut first_index,
                 Request::GetCommandChunk(head),
                 |response| {
                     let Response::CommandChunk(mut chunk) = response else { return None };
@@ -160,11 +161,11 @@ impl Log {
         state_bytes: u64,
     ) -> Result<Vec<u8>> {
         check_size(state_bytes)?;
-        let (mut bytes, mut remaining) = (Vec::new(), sources.addresses);
+        let (mut bytes, mut first_index) = (Vec::new(), 0);
         while let missing_bytes @ 1.. = state_bytes as usize - bytes.len() {
             let request = Request::GetStateChunk { head, offset: bytes.len() as u64 };
             let chunk =
-                self.read_chunk(sources, &mut remaining, request, |response| match response {
+                self.read_chunk(sources, &mut first_index, request, |response| match response {
                     Response::StateChunk(chunk)
                         if chunk.len() == missing_bytes.min(CHUNK_BYTES) =>
                     {
@@ -177,28 +178,35 @@ impl Log {
         Ok(bytes)
     }
 
-    /// Sends `request` to the first of the `remaining` sources, and removes each that gives no whole chunk.
+    /// Returns the first whole chunk that any of `sources` gives for `request`. They are asked from
+    /// `first_index` on, which then becomes that of the sender.
     async fn read_chunk<T>(
         &self,
         sources: &Sources<'_>,
-        remaining: &mut &[ServerAddress],
+        first_index: &mut usize,
         request: Request,
         extract_chunk: impl Fn(Response) -> Option<T>,
     ) -> Result<T> {
-        let mut cause = "no server is known".to_owned();
-        while let Some(address) = remaining.first() {
-            let call = self.context.connections.call(address, Lane::Large, &request, CHUNK_TIMEOUT);
-            cause = match call.await.map(&extract_chunk) {
-                Ok(Some(chunk)) => {
-                    sources.senders.lock().insert(address.number);
-                    return Ok(chunk);
-                }
-                Ok(None) => format!("server {} sent an incomplete chunk", address.number),
-                Err(error) => format!("server {}: {error}", address.number),
-            };
-            remaining.split_off_first();
-        }
-        Err(describe_failure(cause))
+        let (connections, request, extract_chunk) =
+            (&self.context.connections, &request, &extract_chunk);
+        let indexes = (*first_index..sources.addresses.len()).chain(0..*first_index);
+        let reads = Vec::from_iter(indexes.map(|index| async move {
+            let address = &sources.addresses[index];
+            let call = connections.run_transfer(address, Lane::Large, request, IDLE_TIMEOUT);
+            match call.await.map(extract_chunk) {
+                Ok(Some(chunk)) => Ok((index, chunk)),
+                Ok(None) => Err(format!("server {} sent an incomplete chunk", address.number)),
+                Err(error) => Err(format!("server {}: {error}", address.number)),
+            }
+        }));
+        let read =
+            read_from_any(connections.get_hedge_gate(Lane::Large), CHUNK_BYTES as u64, reads);
+        let (index, chunk) = read
+            .await
+            .map_err(|cause| describe_failure(cause.as_deref().unwrap_or("no server is known")))?;
+        *first_index = index;
+        sources.senders.lock().insert(sources.addresses[index].number);
+        Ok(chunk)
     }
 }
 

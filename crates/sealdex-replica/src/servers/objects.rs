@@ -6,8 +6,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use sealdex_protocol::catalog::ObjectLayout;
-use sealdex_protocol::command::{Rejection, Upload};
+use sealdex_protocol::command::{Rejection, Task, Upload};
 use sealdex_protocol::limits::OBJECT_BYTES;
+use sealdex_protocol::state::Session;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
 use sealdex_storage::{ObjectWrite, read_object};
@@ -102,7 +103,9 @@ impl ObjectWriter {
             ));
         }
         while self.transfers.len() > max_pending {
-            self.uploads.push(self.transfers.join_next().await.expect("the set is not empty")??);
+            let upload =
+                self.servers.context.transfers.wait_for_transfers(self.transfers.join_next());
+            self.uploads.push(upload.await.expect("the set is not empty")??);
         }
         Ok(())
     }
@@ -117,11 +120,20 @@ async fn upload_object(
     let cipher = ObjectCipher::new(&servers.context.keys.get_data_keys().current, object.0);
     let bytes = run_blocking(plaintext.len(), move || cipher.encrypt_object(&plaintext)).await?;
     let _wait = begin_wait(WaitReason::ObjectWrite);
-    let _permit = servers.reserve_transfer(bytes.len()).await?;
+    // Updates wait for seals and for their own small contents, which must not queue behind merges.
+    let is_urgent = servers.log.read_state(|state| match state.sessions.get(&session) {
+        Some(Session { task: Task::Seal, .. }) => true,
+        Some(Session { task: Task::Upload, .. }) => bytes.len() <= MAX_UNCOUNTED_BYTES,
+        _ => false,
+    });
+    let (lane, counted_bytes) =
+        if is_urgent { (Lane::Large, 0) } else { (Lane::Bulk, bytes.len()) };
+    let _permit = servers.reserve_transfer(counted_bytes).await?;
     let membership = servers.log.get_membership();
     let reserve = servers.log.read_state(|state| state.get_disk_reserve(session));
     let write = ObjectWrite { session, object, data: bytes.into(), reserve };
-    let layout = write.write_durably(&servers.context.connections, &membership, 1).await?;
+    let write = write.write_on_lane(&servers.context.connections, &membership, 1, lane);
+    let layout = servers.context.transfers.run_transfer(write).await?;
     Ok(Upload { session, object, layout: Arc::new(layout) })
 }
 
@@ -130,7 +142,8 @@ impl Servers {
         if byte_count <= MAX_UNCOUNTED_BYTES {
             return Ok(None);
         }
-        Ok(Some(self.transfer_bytes.acquire_many(byte_count.min(OBJECT_BYTES) as u32).await?))
+        let permit = self.transfer_bytes.acquire_many(byte_count.min(OBJECT_BYTES) as u32);
+        Ok(Some(self.context.transfers.wait_for_transfers(permit).await?))
     }
 
     /// Returns the current layouts of those `objects` that are in the catalog.
@@ -222,7 +235,7 @@ impl Servers {
     ) -> Result<Plaintext> {
         let Extent { object, range } = extent.clone();
         let counted_bytes = if lane == Lane::Bulk { extent.get_length() } else { 0 };
-        let _permit = self.reserve_transfer(counted_bytes as usize).await?;
+        let permit = self.reserve_transfer(counted_bytes as usize).await?;
         let mut membership = self.log.get_membership();
         for index in 0..membership.members.len() {
             if self.context.is_quarantined(membership.members[index].id.number) {
@@ -231,9 +244,12 @@ impl Servers {
             }
         }
         let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
-        let bytes =
-            read_object(&self.context.connections, &membership, object, layout, stored, lane)
-                .await?;
+        let read =
+            read_object(&self.context.connections, &membership, object, layout, stored, lane);
+        let bytes = match permit.is_some() {
+            true => Box::pin(self.context.transfers.run_transfer(read)).await?,
+            false => read.await?,
+        };
         self.decrypt_extent(extent, bytes).await
     }
 

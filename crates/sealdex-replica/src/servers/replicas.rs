@@ -1,24 +1,29 @@
-//! Uploads segments, and has their false replicas replaced.
+//! Uploads and reads segments, and has their false replicas replaced.
 
 use std::path::Path;
 use std::time::Duration;
 
+use bytes::Bytes;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::chain::Digest;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::membership::{Member, Membership};
-use sealdex_protocol::message::{Request, ServerError};
+use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError};
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::{FileKey, StorageRequest};
 use sealdex_protocol::{SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::{Keys, Purpose};
+use sealdex_scheme::segment::SchemeError;
 use sealdex_storage::{SegmentFile, SegmentSink, read_file, write_segment};
+use sealdex_transport::transfer::{IDLE_TIMEOUT, read_from_any};
 use sealdex_transport::{CallError, Lane};
 
 use super::Servers;
-use crate::Result;
+use crate::{Error, Result};
 
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
+/// The size of a part of a resident index.
+const PART_BYTES: u64 = 1 << 20;
 
 impl Servers {
     /// Returns what `write_segment` writes, with the trailer of segment `id`. Bytes beyond
@@ -56,6 +61,64 @@ impl Servers {
         )
         .await?;
         Ok(SegmentLayout { id, length, replicas })
+    }
+
+    /// Returns what `check_reply` makes of the reply of any replica of `segment` to `request`. A
+    /// server whose reply fails the check is quarantined. Unlike a round of a search, it has no deadline.
+    pub async fn read_segment_part<T>(
+        &self,
+        segment: &SegmentLayout,
+        request: Bytes,
+        check_reply: impl Fn(&[u8]) -> Result<T, SchemeError>,
+    ) -> Result<T> {
+        let (membership, health) = (self.log.get_membership(), &self.context.health);
+        let replicas = segment.replicas.iter().filter_map(|&id| membership.get_member(id));
+        let mut ranked = health.rank_members(replicas, Lane::Large);
+        ranked.sort_by_key(|&(rank, _)| rank);
+        let request =
+            Request::Evaluate(vec![SegmentRequest { segment: segment.id, body: request }]);
+        let reads = Vec::from_iter(ranked.into_iter().map(|(_, member)| async {
+            let number = member.id.number;
+            let body = self.request_part(segment, member, &request).await?;
+            check_reply(&body).map_err(|error| {
+                self.context.quarantine_server(number, error);
+                health.invalid_replicas.add_replica(segment.id, number);
+                format!("server {number} failed a check: {error}")
+            })
+        }));
+        let gate = self.context.connections.get_hedge_gate(Lane::Large);
+        read_from_any(gate, PART_BYTES, reads).await.map_err(|cause| Error::Unavailable {
+            reason: format!(
+                "no replica of segment {} answered: {}",
+                segment.id,
+                cause.as_deref().unwrap_or("it is being rebuilt")
+            ),
+        })
+    }
+
+    async fn request_part(
+        &self,
+        segment: &SegmentLayout,
+        member: &Member,
+        request: &Request,
+    ) -> Result<Bytes, String> {
+        let (context, number) = (&self.context, member.id.number);
+        let mut call = context.health.begin_call(number, Lane::Large);
+        let response =
+            context.connections.run_transfer(&member.address, Lane::Large, request, IDLE_TIMEOUT);
+        let response = response.await;
+        call.succeeded = Some(matches!(response, Ok(Response::Evaluated { witness: Some(_), .. })));
+        let reply = match response.map_err(|error| error.to_string())? {
+            Response::Evaluated { replies, .. } => replies.into_iter().next(),
+            _ => None,
+        };
+        let reply = reply.ok_or_else(|| format!("server {number} sent an unexpected response"))?;
+        reply.map_err(|error| {
+            if matches!(error, ServerError::Corrupt { .. }) {
+                context.health.invalid_replicas.add_replica(segment.id, number);
+            }
+            error.to_string()
+        })
     }
 
     /// Whether `member` has a replica of `segment` whose trailer no gateway has written.

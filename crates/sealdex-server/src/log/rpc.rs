@@ -112,7 +112,13 @@ impl Message {
         };
         let timeout = timeout + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
         let request = Request::Consensus(bytes.into());
-        let reply = match connections.call(address, lane, &request, timeout).await? {
+        let response = match self {
+            Self::Raft { call: RaftCall::InstallSnapshot { .. }, .. } => {
+                connections.run_transfer(address, lane, &request, timeout).await
+            }
+            _ => connections.call(address, lane, &request, timeout).await,
+        };
+        let reply = match response? {
             Response::Consensus(reply) => codec::decode(&reply).ok(),
             _ => None,
         };

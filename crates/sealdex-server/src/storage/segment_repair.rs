@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_protocol::command::{Command, RepairCommand, Task};
 use sealdex_protocol::membership::Membership;
@@ -14,6 +14,7 @@ use sealdex_protocol::storage_message::{
     CHUNKS_IN_FLIGHT, ChunkSource, DiskReserve, FileKey, NewFile,
 };
 use sealdex_protocol::{SegmentId, SessionId};
+use sealdex_storage::ReplicaReader;
 use sealdex_storage::repair_plan::{ReplicaAction, plan_replica};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -43,14 +44,14 @@ impl Storage {
     pub(super) async fn run_segment_repair(self: &Arc<Self>) {
         let mut pending = HashMap::new();
         loop {
-            let Some((run, source)) = self.plan_segment_repair(&mut pending).await else {
+            let Some((run, sources)) = self.plan_segment_repair(&mut pending).await else {
                 sleep(PLANNING_INTERVAL).await;
                 continue;
             };
             let segment = run.segment.id;
-            match self.add_replica(&run.segment, source).await {
-                Ok(()) => tracing::debug!(%segment, source, "copied a segment"),
-                Err(error) => tracing::debug!(%segment, source, %error, "cannot copy a segment"),
+            match self.add_replica(&run.segment, &sources).await {
+                Ok(()) => tracing::debug!(%segment, "copied a segment"),
+                Err(error) => tracing::debug!(%segment, %error, "cannot copy a segment"),
             }
             let next_attempt = Instant::now() + RETRY_DELAY;
             pending.entry(segment).and_modify(|copy| copy.next_attempt = next_attempt);
@@ -58,11 +59,11 @@ impl Storage {
     }
 
     /// Drops surplus replicas and updates `pending`. Of the copies that are due, returns the one
-    /// with the fewest sources, and the server number of a random source.
+    /// with the fewest sources, and their server numbers in random order.
     async fn plan_segment_repair(
         &self,
         pending: &mut HashMap<SegmentId, PendingCopy>,
-    ) -> Option<(Arc<Run>, u16)> {
+    ) -> Option<(Arc<Run>, Vec<u16>)> {
         let (membership, catalog) =
             self.log.read_state(|state| (state.membership.clone(), state.catalog.clone()));
         let is_rebuilding = self.log.read_state(|state| {
@@ -102,15 +103,16 @@ impl Storage {
                 None => tokio::task::yield_now().await,
             }
         }
-        let (run, sources) =
+        let (run, mut sources) =
             due.into_iter().min_by_key(|(run, sources)| (sources.len(), run.segment.length))?;
-        Some((run.clone(), *sources.choose(&mut rand::rng())?))
+        sources.shuffle(&mut rand::rng());
+        (!sources.is_empty()).then(|| (run.clone(), sources))
     }
 
     async fn add_replica(
         self: &Arc<Self>,
         layout: &SegmentLayout,
-        source: u16,
+        sources: &[u16],
     ) -> Result<(), ServerError> {
         let SegmentLayout { id: segment, length, .. } = *layout;
         let (key, server) = (FileKey::for_segment(segment), self.log.server_id());
@@ -130,7 +132,7 @@ impl Storage {
                 .await?;
             } else {
                 let file = NewFile { key, length, session, server, is_repair: true };
-                self.copy_segment(file, source).await?;
+                self.copy_segment(file, sources).await?;
             }
             let command = RepairCommand::AddReplica { session, segment, server };
             self.log.propose(Command::Repair(command)).await.map(drop)
@@ -161,12 +163,22 @@ impl Storage {
         Ok(None)
     }
 
-    async fn copy_segment(self: &Arc<Self>, file: NewFile, source: u16) -> Result<(), ServerError> {
+    async fn copy_segment(
+        self: &Arc<Self>,
+        file: NewFile,
+        sources: &[u16],
+    ) -> Result<(), ServerError> {
+        let membership = self.log.read_state(|state| state.membership.clone());
+        let sources = sources.iter().filter_map(|&number| membership.get_member_by_number(number));
+        let reader = &ReplicaReader::new(&self.connections, sources);
         let start = Instant::now();
         futures::stream::iter(0..file.count_chunks())
             .map(|chunk_index| async move {
                 sleep_until(start + get_copy_time(file.get_chunk_range(chunk_index).start)).await;
-                self.write_chunk(file, chunk_index, ChunkSource::Peer(source)).await
+                let data = reader.read_range(file.key, file.get_chunk_range(chunk_index)).await;
+                let data =
+                    data.map_err(|cause| ServerError::NotReady { reason: cause.to_string() })?;
+                self.write_chunk(file, chunk_index, ChunkSource::Inline(data)).await
             })
             .buffer_unordered(CHUNKS_IN_FLIGHT)
             .try_collect::<()>()

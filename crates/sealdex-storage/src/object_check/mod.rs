@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::Response;
 use sealdex_protocol::storage_message::{FileKey, StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_transport::transfer::{IDLE_TIMEOUT, estimate_transfer_time};
 use sealdex_transport::{Connections, Lane};
 
 use self::consistent_sets::{ConsistentSetSearch, get_min_set_size};
@@ -57,7 +59,15 @@ pub async fn read_fragments(
             read_file(connections, &member.address, key, 0..length, Lane::Bulk).await.ok()?;
         Some((index, (number, data)))
     });
-    let replies = join_all(reads).await.into_iter().flatten().collect();
+    let (mut reads, mut replies) = (FuturesUnordered::from_iter(reads), BTreeMap::new());
+    let start_time = Instant::now();
+    while reads.len() > membership.members.len() / 2 {
+        replies.extend(reads.next().await.flatten());
+    }
+    // The remaining minority may send slowly on purpose. The others have shown what the link needs.
+    let max_wait = IDLE_TIMEOUT + estimate_transfer_time(length) + 4 * start_time.elapsed();
+    let remaining = reads.take_until(tokio::time::sleep(max_wait));
+    replies.extend(remaining.collect::<Vec<_>>().await.into_iter().flatten());
     Fragments { layout: layout.clone(), replies }
 }
 

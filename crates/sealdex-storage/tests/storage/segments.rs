@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey};
 use sealdex_protocol::{SegmentId, SessionId, Shard};
-use sealdex_storage::{StorageError, write_segment};
+use sealdex_storage::{ReplicaReader, StorageError, write_segment};
 
 use crate::mock_cluster::{Fault, MockCluster, generate_bytes};
 
@@ -94,4 +94,22 @@ async fn fewer_replicas_are_accepted_only_without_substitutes() {
     cluster.set_fault(&[1, 2, 3], Fault::Refuse);
     let result = write_and_check(&cluster, 1000).await;
     assert!(matches!(result, Err(StorageError::SegmentNotStored { .. })));
+}
+
+#[tokio::test]
+async fn a_copy_continues_from_another_replica_and_stays_with_it() {
+    for fault in [Fault::Refuse, Fault::Stall] {
+        let cluster = MockCluster::start(2).await;
+        let (key, data) = (FileKey::for_segment(SegmentId::generate()), generate_bytes(400_000));
+        for server in cluster.servers.lock().iter_mut() {
+            server.files.insert(key, data.to_vec());
+        }
+        let reader = ReplicaReader::new(&cluster.connections, cluster.membership.members.iter());
+        cluster.set_fault(&[1], fault);
+        assert!(reader.read_range(key, 0..200_000).await.unwrap() == data[..200_000]);
+        cluster.set_fault(&[], fault);
+        cluster.take_request_counts();
+        assert!(reader.read_range(key, 200_000..400_000).await.unwrap() == data[200_000..]);
+        assert_eq!(cluster.take_request_counts()[1], 1, "{fault:?}");
+    }
 }
