@@ -3,7 +3,8 @@
 import json
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
+from test_replaced_members import add_archive
 
 HEAD = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nTo: b@a.example\nSubject: Note\n\n"
 
@@ -18,9 +19,7 @@ def start_standby(start_cluster, primary):
     return start_cluster(1, name="standby", options=options)
 
 
-@pytest.mark.parametrize(
-    "is_deleted", [True, pytest.param(False, marks=known_bug("standby-keeps-unwalled-member"))]
-)
+@pytest.mark.parametrize("is_deleted", [True, False])
 def test_message_that_a_standby_keeps_gets_the_wall(start_cluster, directory, is_deleted):
     primary, path = start_cluster(1), directory / "drive/a.mbox"
     api_key = primary.create_api_key("walled", "--scope=read", "--deny=team:hr")
@@ -41,18 +40,69 @@ def test_message_that_a_standby_keeps_gets_the_wall(start_cluster, directory, is
     check_behavior(not visible_ids, visible_ids)
 
 
-@known_bug("standby-refuses-grown-held-mailbox")
-def test_standby_restores_a_held_mailbox_that_has_grown(start_cluster, directory):
+def test_standby_walls_only_the_messages_that_the_backup_lacks(start_cluster, directory):
+    primary, path = start_cluster(1), directory / "drive/a.mbox"
+    add_mailbox(primary, path, "rebate", "erased", "public")
+    primary.run_cli("backup", directory / "0.backup")
+    api_key = primary.create_api_key("walled", "--scope=read", "--deny=team:hr")
+    primary.run_cli("label", path, "--add=team:hr", "--add=tag:read")
+    primary.run_cli("label", *primary.search_ids("public"), "--remove=team:hr")
+    add_mailbox(primary, path, "rebate", "public")
+    primary.run_cli("backup", directory / "1.backup")
+    standby = start_standby(start_cluster, primary)
+    for name in ["0.backup", "1.backup"]:
+        standby.run_cli("restore", directory / name, "--trust-labels")
+    assert standby.search_ids("matter:1", api_key=api_key) == primary.search_ids("public")
+    assert sorted(standby.get_labels(*standby.search_ids("erased"))) == ["matter:1", "team:hr"]
+
+
+@pytest.mark.parametrize("query", ["matter:1", "rebate"])
+def test_standby_restores_a_held_mailbox_that_has_grown(start_cluster, directory, query):
     primary, path = start_cluster(1), directory / "drive/a.mbox"
     add_mailbox(primary, path, "rebate")
-    primary.run_cli("hold", "create", "suit", "matter:1")
+    primary.run_cli("hold", "create", "suit", query)
     primary.run_cli("backup", directory / "0.backup")
     add_mailbox(primary, path, "rebate", "lunch")
+    add_mailbox(primary, path, "rebate", "lunch", "tea")
     primary.run_cli("backup", directory / "1.backup")
     standby = start_standby(start_cluster, primary)
     standby.run_cli("restore", directory / "0.backup")
     result = standby.try_cli("restore", directory / "1.backup")
-    check_behavior(standby.search_ids("lunch"), result.stderr)
+    check_behavior(standby.search_ids("tea"), result.stderr)
+    # The older bytes lack held content, and an import cannot vouch for its own.
+    assert standby.try_cli("restore", directory / "0.backup").returncode != 0
+    add_mailbox(primary, path, "rebate", "lunch", "tea", "coffee")
+    assert standby.get_status_code("POST", "/v1/import", primary.run_cli("export").encode()) == 409
+
+
+def test_standby_restores_a_rewritten_archive_unless_its_bytes_are_held(start_cluster, directory):
+    primary, path = start_cluster(1), directory / "drive/a.zip"
+    add_archive(primary, path, {"1.txt": "rebate", "2.txt": "lunch"}, "--keyword=matter:1")
+    primary.run_cli("hold", "create", "suit", "rebate")
+    primary.run_cli("backup", directory / "0.backup")
+    add_archive(primary, path, {"0.txt": "tea", "1.txt": "rebate"}, "--sync")
+    primary.run_cli("backup", directory / "1.backup")
+    standby = start_standby(start_cluster, primary)
+    standby.run_cli("restore", directory / "0.backup")
+    standby.run_cli("hold", "create", "own", "matter:1")
+    assert standby.try_cli("restore", directory / "1.backup").returncode != 0
+    standby.run_cli("hold", "release", "own")
+    standby.run_cli("restore", directory / "1.backup")
+    assert standby.search_ids("tea") and standby.search_ids("rebate")
+
+
+def test_replacement_that_adds_a_held_label_and_drops_a_message_changes_nothing(cluster):
+    def upload_mailbox(labels, *texts):
+        content = "".join(f"{HEAD}{text}\n\n" for text in texts).encode()
+        form = {"files": {"file": ("a.mbox", content)}, "data": {"keyword": labels}}
+        return cluster.get_status_code("PUT", "/v1/documents/a.mbox", **form)
+
+    cluster.run_cli("hold", "create", "suit", "matter:2")
+    assert upload_mailbox(["matter:1"], "rebate", "lunch") == 200
+    assert upload_mailbox(["matter:1", "matter:2"], "rebate", "tea") == 409
+    assert cluster.get_labels("a.mbox") == ["matter:1"]
+    assert not cluster.search_ids("matter:2 OR tea")
+    assert upload_mailbox(["matter:1", "matter:2"], "rebate", "lunch", "tea") == 200
 
 
 def test_import_serves_no_bytes_with_a_deleted_member(start_cluster, directory):

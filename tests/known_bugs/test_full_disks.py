@@ -51,6 +51,9 @@ def test_full_cluster_refuses_puts_and_frees_what_is_deleted(start_cluster, move
     (path / "other").write_bytes(bytes(shutil.disk_usage(path).free - DISK_BYTES // 22))
 
     assert wait_until(lambda: put_text(cluster, "note", 10) == 503, 10)
+    change = {"add_keywords": ["new"]}
+    assert cluster.get_status_code("PATCH", "/v1/documents/case-0", change) == 503
+    assert cluster.get_status_code("POST", "/v1/update-by-query", change | {"query": "old"}) == 503
     deletes = [{"op": "delete", "id": f"case-{index}"} for index in range(9000)]
     cluster.request_json("POST", "/v1/batch", {"operations": deletes})
     cluster.run_cli("delete", "0.bin", "1.bin", "2.bin", "3.bin")

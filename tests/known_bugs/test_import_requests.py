@@ -7,7 +7,7 @@ import subprocess
 import zipfile
 
 import pytest
-from harness import BINARY, MIB, check_behavior, encode_lines, known_bug, wait_until, write_file
+from harness import BINARY, MIB, check_behavior, encode_lines, wait_until, write_file
 
 HEAD = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nTo: b@a.example\nSubject: Note\n\n"
 PARENT_HEADERS = {"Sealdex-Parent-Key": "parent"}
@@ -41,7 +41,6 @@ def test_later_request_keeps_the_deletion_of_a_member(start_cluster, is_by_query
     check_behavior(not revived_ids, revived_ids)
 
 
-@known_bug("import-revives-members-of-reused-id")
 def test_later_request_keeps_the_deletion_of_a_container_whose_id_is_reused(start_cluster):
     cluster = start_cluster(1)
     upload_mailbox(cluster, "erased")

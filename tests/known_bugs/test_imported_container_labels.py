@@ -2,11 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import check_behavior, known_bug, wait_until
+from harness import check_behavior, wait_until
 from test_replaced_members import build_archive
 
 
-@known_bug("import-separates-labels-of-container-and-members")
 def test_members_have_the_walled_label_of_their_container_after_an_import(cluster):
     cluster.upload_file("a.zip", build_archive({"1.txt": "lunch", "2.txt": "rebate"}))
     cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")

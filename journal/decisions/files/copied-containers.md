@@ -26,7 +26,7 @@ although the tail had its expansion. A part now seals such updates before it rep
 
 ## Cost
 
-- A standby keeps the messages that were removed on the primary. While a container has members that its bytes lack, restricted callers cannot
+- A standby keeps the messages that were removed on the primary, [with its new walls](container-history.md). While a container has members that its bytes lack, restricted callers cannot
   download it, until the file is added again.
 - An import of a changed file no longer deletes the members that it lacks. An upload does.
 - Each container whose bytes differ takes one more write, instead of a split. Each imported file that is split takes one more too.

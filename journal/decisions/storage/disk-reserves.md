@@ -10,7 +10,7 @@
 | An upload, an import, or the repair of an object that is not durable | The reserve: 1 GiB, or a twentieth of a smaller disk |
 | A copy that no object's durability needs | Four times the reserve |
 
-Small puts travel in the log, and their seals would use up the difference. So gateways probe the servers every 2 s, and refuse all puts
+Small puts travel in the log, and their seals would use up the difference. So gateways probe the servers every 2 s, and refuse all puts and label changes
 while too few have space for a durable object. Deletes then stay in the log, however large their batch.
 
 **Rejected.** Letting the leader refuse updates would need it to tell puts from deletes, which it must not learn.

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Get a container's bytes or text | They are never edited | unless the caller may read every member (403), or once a member was deleted (404) |
 //! | Change a container's labels | The same labels are added to and removed from every member | if a member would leave a hold (409) |
-//! | Replace a container | Members that remain keep their IDs, own labels and deletions. Those that the file lacks are deleted, unless it is damaged | if a held member would change or vanish, and in an import if any is held. If a hold covers the container itself, as one on its labels does, an upload may only append to it (409) |
+//! | Replace a container | Members that remain keep their IDs, own labels and deletions. Those that the file lacks are deleted, unless it is damaged | if a held member would change or vanish, and in an import if any is held, unless a backup records that the file has kept them. If a hold covers the container itself, as one on its labels does, an upload may only append to it (409) |
 //! | Delete a container, or replace it with another kind of document | Deletes its members | while any member is held (409), or if that document is an empty file over an archive or a file with a warning, which may be a damaged copy (400) |
 //! | Move a container with `add --sync` | Its members get its new ID, and keep their labels and deletions | while any member is held (409), or in a swap with another container (400) |
 //! | Change a member's labels | Changes only that member | |
@@ -123,7 +123,7 @@ impl Client {
         {
             return Ok(ContentAccess::Undecided);
         } else if let Role::Container { member_count, .. } = relation.role
-            && !self.can_withhold_content()
+            && !self.has_withheld_all_contents()
             && self.count_matches(select_members(id, &[IS_DELETED]), None).await? > 0
             && self.count_matches(build_member_query(id), None).await? < member_count
         {
@@ -181,13 +181,11 @@ impl Client {
         id: &str,
         restriction: &Restriction,
     ) -> Result<u64> {
-        let count_members = async |restriction| {
-            let request = build_request(build_member_query(id), restriction);
-            Ok::<_, Error>(self.search(SearchRequest { limit: Some(1), ..request }).await?.count())
-        };
-        let unrestricted = Restriction::default();
-        let member_count = count_members(&unrestricted).await?;
-        match restriction.is_empty() || count_members(restriction).await? == member_count {
+        let member_count = self.count_matches(build_member_query(id), None).await?;
+        match restriction.is_empty()
+            || self.count_allowed_matches(build_member_query(id), restriction, None).await?
+                == member_count
+        {
             true => Ok(member_count),
             false => Err(Error::HiddenMembers { id: id.to_owned() }),
         }

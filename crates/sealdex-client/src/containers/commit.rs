@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 use sealdex_protocol::job::JobId;
 
+use super::copying::CopyContext;
 use super::replacement::{RelatedRecords, adapt_delete};
 use super::request::ContainerRequest;
 use crate::cluster::run_concurrently;
@@ -52,8 +53,14 @@ impl Client {
             }
         }
         related.link_moves(operations)?;
-        let absent = operations.iter_mut().filter(|put| !related.0.contains_key(&put.get_hash()));
-        self.add_later_labels(absent.flat_map(|put| &mut put.record).collect()).await?;
+        let context = own_job
+            .zip(operations.iter().find(|put| put.is_imported))
+            .map(|(id, line)| CopyContext::for_batch(line, (id, self.get_import_start_index(id))));
+        let puts = operations.iter_mut().filter_map(|put| {
+            let old = related.0.get(&put.get_hash());
+            Some((put.record.as_mut()?, old))
+        });
+        self.follow_containers(puts.collect(), context).await?;
         let puts = operations.iter().filter_map(|put| Some((put.get_hash(), put.record.as_ref()?)));
         let checks = puts
             .filter(|(_, new)| new.get_relation().is_some() && new.get_container_id().is_none());

@@ -15,7 +15,7 @@ use crate::record::Record;
 use crate::record::relation::{IS_CONTAINER, IS_DELETED, IS_UNREAD, PendingChange, Relation, Role};
 use crate::snapshot::{CapturedSnapshot, LoggedOperation};
 use crate::update::Records;
-use crate::{Client, Error, Restriction, Result, SearchRequest, StoredDocument};
+use crate::{Client, EncodedDocuments, Error, Restriction, Result, SearchRequest, StoredDocument};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// Exists once the pass has ended.
@@ -23,10 +23,13 @@ const PASS_SETTING: &str = "container-contents";
 
 impl StoredDocument {
     /// Returns this version as an export has it: bytes that are withheld appear as deleted.
-    pub fn remove_withheld_content(mut self) -> Self {
-        if self.record.is_content_withheld() {
-            (self.record, self.content_length) = (self.record.delete_container_content(), 0);
-        }
+    pub fn remove_withheld_content(self) -> Self {
+        if self.record.is_content_withheld() { self.remove_container_content() } else { self }
+    }
+
+    /// Returns this container as it is once its bytes are deleted.
+    pub fn remove_container_content(mut self) -> Self {
+        (self.record, self.content_length) = (self.record.delete_container_content(), 0);
         self
     }
 }
@@ -35,6 +38,11 @@ impl Client {
     /// Until then, [`Self::start_withholding_pass`] waits to set the flags.
     pub(super) fn can_withhold_content(&self) -> bool {
         self.has_cluster_version(Version::V11)
+    }
+
+    /// Whether each container with a deleted member has lost its bytes, or has them marked as withheld.
+    pub(super) fn has_withheld_all_contents(&self) -> bool {
+        self.can_withhold_content()
     }
 
     /// Returns why the bytes of `container` must outlive the deletion of its members `deleted_ids`, as
@@ -84,9 +92,30 @@ impl Client {
         query: Query,
         snapshot: Option<&Arc<CapturedSnapshot>>,
     ) -> Result<u64> {
-        let request = build_request(query, &Restriction::default());
+        self.count_allowed_matches(query, &Restriction::default(), snapshot).await
+    }
+
+    pub(super) async fn count_allowed_matches(
+        &self,
+        query: Query,
+        restriction: &Restriction,
+        snapshot: Option<&Arc<CapturedSnapshot>>,
+    ) -> Result<u64> {
+        let request = build_request(query, restriction);
         let request = SearchRequest { limit: Some(0), snapshot: snapshot.cloned(), ..request };
         Ok(self.search(request).await?.count())
+    }
+
+    /// Gives an empty change to each container among the restored `documents`, whose end does what the
+    /// pass has done here, but not in the backup's cluster.
+    pub fn schedule_content_checks(&self, documents: &mut EncodedDocuments) {
+        for record in documents.records.iter_mut().filter(|_| self.can_withhold_content()) {
+            if let Some(mut relation) = record.get_relation().filter(|_| record.has_split_content())
+            {
+                relation.pending.get_or_insert_default();
+                *record = record.replace_relation(Some(relation));
+            }
+        }
     }
 
     /// Starts the one pass that withholds the bytes which earlier releases have kept despite a deleted

@@ -1,5 +1,5 @@
 //! An import or a restore copies records. It deletes no member, and a container whose members are
-//! other lines changes none of them.
+//! other lines changes none of them, apart from the labels that [`history`](super::history) describes.
 //!
 //! | Line | Over a stored container |
 //! |---|---|
@@ -14,20 +14,41 @@
 
 use sealdex_protocol::job::JobId;
 
+use super::history::derive_copied_history;
 use super::ownership::{ChangeOwner, CopyJob};
 use super::replacement::{RelatedRecords, adapt_put};
 use crate::record::Record;
 use crate::record::relation::{FamilyRole, PendingChange, Relation, Role};
 use crate::snapshot::LoggedOperation;
-use crate::{Error, Result};
+use crate::{Error, Result, WallLabels};
+
+/// What decides about a line, besides the version that it replaces.
+#[derive(Clone, Copy)]
+pub(super) struct CopyContext<'a> {
+    pub job: CopyJob,
+    /// The line keeps the labels that its container has gained since this log index.
+    pub start_index: u64,
+    /// Set for a restore, once the cluster has version 11.
+    pub protected: Option<&'a WallLabels>,
+}
+
+impl CopyContext<'_> {
+    /// Returns that of `line` in an import in batches. One that is a plain batch keeps no label.
+    pub fn for_batch(line: &LoggedOperation, (id, start_index): (JobId, u64)) -> Self {
+        let start_index = if line.is_imported { start_index } else { u64::MAX };
+        Self { job: CopyJob { id, is_restore: false }, start_index, protected: None }
+    }
+}
 
 impl RelatedRecords {
-    /// Applies [`copy_record`] to the `lines` of the import in batches `id`.
-    pub fn copy_lines(&self, lines: &mut [LoggedOperation], id: JobId) -> Result<()> {
+    /// Applies [`copy_record`] to the `lines` of an import in batches. `job` has its ID and its
+    /// [`CopyContext::start_index`].
+    pub fn copy_lines(&self, lines: &mut [LoggedOperation], job: (JobId, u64)) -> Result<()> {
         for operation in lines {
-            let old = self.0.get(&operation.get_hash());
+            let (old, context) =
+                (self.0.get(&operation.get_hash()), CopyContext::for_batch(operation, job));
             if let Some(line) = &mut operation.record {
-                let record = copy_record(old, line, CopyJob { id, is_restore: false })?;
+                let record = copy_record(old, line, context)?;
                 *line = record.or_else(|| old.cloned()).expect("`old` stays only if it exists");
             }
         }
@@ -35,18 +56,23 @@ impl RelatedRecords {
     }
 }
 
-/// Returns what `job` stores for `line`, or `None` if `old` stays. `old` may be omitted if it has no
-/// relation.
+/// Returns what the job of `context` stores for `line`, or `None` if `old` stays. `old` may be omitted
+/// if it has no relation.
 pub(super) fn copy_record(
     old: Option<&Record>,
     line: &Record,
-    job: CopyJob,
+    CopyContext { job, start_index, protected }: CopyContext,
 ) -> Result<Option<Record>> {
     let line_relation = line.get_relation();
     let has_member_lines = line_relation
         .as_ref()
         .is_some_and(|relation| job.is_restore || relation.get_stored_count().is_none());
-    let record = match old.and_then(|old| Some((old, old.get_relation()?))) {
+    let container = old.filter(|old| old.get_role().keeps_members());
+    // A line that stands for its members replaces their labels with its own.
+    let labeled = container.filter(|_| has_member_lines);
+    let labeled = labeled.map(|old| line.add_stored_labels(&old.list_recent_labels(start_index)));
+    let line = labeled.as_ref().unwrap_or(line);
+    let mut record = match old.and_then(|old| Some((old, old.get_relation()?))) {
         Some((old, _)) if !old.admits_import_lines() => {
             return Err(Error::from_busy_container(&old.get_id()));
         }
@@ -91,10 +117,17 @@ pub(super) fn copy_record(
         },
         _ => line.clone(),
     };
-    let Some(mut relation) = record.get_relation().filter(|relation| relation.pending.is_some())
-    else {
+    let Some(mut relation) = record.get_relation() else { return Ok(Some(record)) };
+    if let Some(old) = container.filter(|_| relation.role.keeps_members()) {
+        let history = derive_copied_history(old, &record, protected);
+        if !history.local.gained_labels.is_empty() {
+            relation.pending.get_or_insert_default();
+        }
+        record = record.replace_history(history);
+    }
+    if relation.pending.is_none() {
         return Ok(Some(record));
-    };
+    }
     for pending in relation.pending.iter_mut() {
         pending.id = rand::random();
         pending.set_owner(ChangeOwner { job, has_member_lines, is_released: false });

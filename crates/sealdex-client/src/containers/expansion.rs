@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
-use sealdex_text::ExtractedText;
 use sealdex_text::query::{Grammar, Query};
+use sealdex_text::{ExtractedText, LabelSelection};
 
 use super::queries::{list_member_ids, select_members};
 use crate::holds::HoldTable;
@@ -16,7 +16,7 @@ use crate::restriction::list_denials;
 use crate::settings::{decode_setting, get_setting};
 use crate::snapshot::LoggedOperation;
 use crate::update::Records;
-use crate::{Attempt, Body, Client, Document, Error, Result};
+use crate::{Attempt, Body, Client, Document, Error, KeywordSet, Result, WallLabels};
 
 /// The keywords that the API keys of unfinished restores deny. No backup has it.
 const RESTORED_DENIALS_SETTING: &str = "restored-denials";
@@ -46,6 +46,16 @@ impl Client {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns the labels of `protected`, and those that the keys of unfinished restores deny.
+    pub(super) fn add_restored_denials(&self, protected: &LabelSelection) -> Result<WallLabels> {
+        let mut labels = protected.clone();
+        for (keyword, grammar) in self.read_restored_denials()?.1 {
+            let denied = KeywordSet::parse_denied(vec![keyword], grammar);
+            labels.terms.extend(LabelSelection::from_queries(denied.get_queries()).terms);
+        }
+        Ok(WallLabels::from_selection(&labels))
     }
 
     fn read_restored_denials(&self) -> Result<(u64, DeniedKeywords)> {

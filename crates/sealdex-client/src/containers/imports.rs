@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use sealdex_protocol::limits::{CONTENTION_TIMEOUT, MAX_BATCH_OPERATIONS};
+use sealdex_protocol::version::Version;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::LabelSelection;
 use sealdex_text::query::Query;
 use tokio::time::{Instant, sleep};
 
-use super::copying::{copy_record, describe_whole_message};
+use super::copying::{CopyContext, copy_record, describe_whole_message};
 use super::ownership::CopyJob;
 use super::queries::build_member_query;
 use crate::cluster::POLL_INTERVAL;
@@ -29,15 +30,23 @@ use crate::{
 
 const CONTAINER_TERMS: [&str; 3] = [IS_CONTAINER, IS_UNEXPANDED, HAS_PENDING_CHANGE];
 
-/// The relation of each stored container that has members among some lines.
-type ParentRelations = BTreeMap<String, Relation>;
+/// By its ID, each stored container that has members among some lines.
+type Parents = BTreeMap<String, Parent>;
+
+/// What the line of a member derives from its container.
+#[derive(Default)]
+struct Parent {
+    expands_attachments: bool,
+    /// The [`Relation::later_labels`] with index 0, and the labels that have an index.
+    added_labels: BTreeSet<(String, u64)>,
+}
 
 /// The stored containers from which the records of a part were derived.
 #[derive(Default)]
 pub(crate) struct ContainerVersions {
     /// Those that lines replace.
     replaced: BTreeSet<[u8; 16]>,
-    parents: ParentRelations,
+    parents: Parents,
     passes_label_changes: bool,
 }
 
@@ -54,7 +63,8 @@ pub(crate) struct CopiedPart {
 }
 
 impl Client {
-    /// Replaces the `records` of a bulk import with what `job` stores for them.
+    /// Replaces the `records` of a bulk import with what `job` stores for them. A restore has
+    /// `protected` labels.
     ///
     /// Members pass their container's change of labels if the part `is_last_attempt`, because
     /// continuous changes of many containers would otherwise exclude it forever.
@@ -62,6 +72,7 @@ impl Client {
         &self,
         records: &mut [HashedRecord],
         (job, exemptions): (CopyJob, &[HoldExemption]),
+        protected: Option<&LabelSelection>,
         is_last_attempt: bool,
     ) -> Result<CopiedPart> {
         let mut part = CopiedPart::default();
@@ -83,6 +94,10 @@ impl Client {
             part.skipped
                 .push((hash, format!("the backup's record {}", describe_whole_message(&id))));
         }
+        let protected = protected.filter(|_| self.has_cluster_version(Version::V11));
+        let protected = protected.map(|labels| self.add_restored_denials(labels)).transpose()?;
+        let start_index = self.get_import_start_index(job.id);
+        let context = CopyContext { job, start_index, protected: protected.as_ref() };
         let skipped_hashes = HashSet::from_iter(part.skipped.iter().map(|&(hash, _)| hash));
         for records in records.chunks_mut(MAX_BATCH_OPERATIONS) {
             let hashes = Vec::from_iter(records.iter().map(|new| new.hash));
@@ -96,11 +111,11 @@ impl Client {
             let hash_record =
                 |old: Record| (cluster.keys.hash_document_id(old.get_header().id), old);
             let replaced = Records::from_iter(replaced.into_iter().map(hash_record));
-            let absent = records.iter_mut().filter(|new| !replaced.contains_key(&new.hash));
-            self.add_later_labels(absent.map(|new| &mut new.record).collect()).await?;
+            let lines = records.iter_mut().map(|new| (&mut new.record, replaced.get(&new.hash)));
+            self.follow_containers(lines.collect(), Some(context)).await?;
             for new in records.iter_mut().filter(|new| !skipped_hashes.contains(&new.hash)) {
                 let old = replaced.get(&new.hash);
-                let Some(record) = copy_record(old, &new.record, job)? else {
+                let Some(record) = copy_record(old, &new.record, context)? else {
                     let id = new.record.get_id();
                     let warning = format!(
                         "{id:?} stays as it is, although the backup records a deletion of or in it"
@@ -174,12 +189,11 @@ impl Client {
                 .extend(stored.iter().filter(|old| !old.admits_import_lines()).map(Record::get_id));
         }
         // The job's other parts replace the parents, so only what a member derives from them counts.
-        let absent = Relation::default();
+        let absent = Parent::default();
         let get_earlier = |id: &String| expected.parents.get(id).unwrap_or(&absent);
-        let has_new_label = parents.iter().any(|(id, relation)| {
-            let earlier_labels = &get_earlier(id).later_labels;
-            relation.later_labels.iter().any(|label| earlier_labels.binary_search(label).is_err())
-        });
+        let has_new_label = parents
+            .iter()
+            .any(|(id, parent)| !parent.added_labels.is_subset(&get_earlier(id).added_labels));
         parents.retain(|id, _| !get_earlier(id).expands_attachments);
         let is_unchanged = replaced == expected.replaced
             && busy_ids.is_empty()
@@ -220,11 +234,11 @@ impl Client {
         &self,
         lines: &[(DocumentHash, &Record)],
         passes_label_changes: bool,
-    ) -> Result<(ParentRelations, Vec<String>)> {
+    ) -> Result<(Parents, Vec<String>)> {
         let ids = HashSet::from_iter(lines.iter().flat_map(|(_, line)| line.get_container_id()));
         let keys = &self.0.cluster.keys;
         let hashes = Vec::from_iter(ids.iter().map(|id| keys.hash_document_id(id.as_bytes())));
-        let (mut parents, mut busy_ids) = (ParentRelations::new(), Vec::new());
+        let (mut parents, mut busy_ids) = (Parents::new(), Vec::new());
         for hashes in hashes.chunks(MAX_BATCH_OPERATIONS) {
             for parent in self.read_marked_records(hashes, &CONTAINER_TERMS).await? {
                 let relation = parent.get_relation().unwrap_or_default();
@@ -234,7 +248,10 @@ impl Client {
                 if !(parent.admits_import_lines() || passes_label_changes && keeps_member_ids) {
                     busy_ids.push(parent.get_id());
                 }
-                parents.insert(parent.get_id(), relation);
+                let Relation { expands_attachments, later_labels, .. } = relation;
+                let labels = later_labels.into_iter().map(|label| (label, 0));
+                let added_labels = labels.chain(parent.get_history().local.label_indexes).collect();
+                parents.insert(parent.get_id(), Parent { expands_attachments, added_labels });
             }
         }
         Ok((parents, busy_ids))
@@ -245,7 +262,7 @@ impl Client {
     async fn list_whole_messages(
         &self,
         lines: &[(DocumentHash, &Record)],
-        parents: &ParentRelations,
+        parents: &Parents,
     ) -> Result<Vec<(DocumentHash, String)>> {
         let mut whole_messages = Vec::new();
         if parents.values().all(|parent| !parent.expands_attachments) {
@@ -300,8 +317,9 @@ impl Client {
         new: &Record,
         (holds, exemptions): (&Arc<HoldTable>, &[HoldExemption]),
     ) -> Result<()> {
-        let keeps_bytes =
-            old.get_content_hash() == new.get_content_hash() && !new.conceals_content(old);
+        let keeps_bytes = old.get_content_hash() == new.get_content_hash()
+            && !new.conceals_content(old)
+            || new.find_predecessor(old).is_some();
         let pending = new.get_relation().and_then(|relation| relation.pending);
         let change = pending.as_ref().and_then(LabelChange::from_pending);
         if keeps_bytes && change.is_none() {

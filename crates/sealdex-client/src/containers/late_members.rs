@@ -6,36 +6,54 @@ use std::collections::BTreeMap;
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_scheme::keys::DocumentHash;
 
+use super::copying::CopyContext;
 use super::queries::select_members;
 use super::replacement::create_deletion;
 use crate::record::Record;
 use crate::record::relation::{IS_CONTAINER, IS_DELETED, IS_MEMBER, Relation, Role};
 use crate::snapshot::LoggedOperation;
-use crate::update::{LabelChange, Records};
+use crate::update::Records;
 use crate::{Client, Result};
 
 impl Client {
-    /// Adds the [`Relation::later_labels`] of their containers to the members among `records`, which
-    /// replace no member.
-    pub(super) async fn add_later_labels(&self, records: Vec<&mut Record>) -> Result<()> {
+    /// Gives the members among `records` the labels that they owe to their stored containers. Each
+    /// record comes with the version that it replaces. Lines of an import have a `context`.
+    pub(super) async fn follow_containers(
+        &self,
+        records: Vec<(&mut Record, Option<&Record>)>,
+        context: Option<CopyContext<'_>>,
+    ) -> Result<()> {
         let mut members = BTreeMap::<_, Vec<_>>::new();
-        for record in records {
-            if let Some(id) = record.get_container_id() {
+        for (record, old) in records {
+            if let Some(id) = record.get_container_id()
+                && (old.is_none() || context.is_some())
+            {
                 let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
-                members.entry(hash).or_default().push(record);
+                members.entry(hash).or_default().push((record, old));
             }
         }
+        let restore = context.filter(|context| context.protected.is_some());
         for hashes in Vec::from_iter(members.keys().copied()).chunks(MAX_BATCH_OPERATIONS) {
             for container in self.read_marked_records(hashes, &[IS_CONTAINER]).await? {
-                let labels = container.get_relation().unwrap_or_default().later_labels;
-                if labels.is_empty() {
-                    continue;
-                }
-                let change = LabelChange::new(&labels, &[])?;
+                let later_labels = container.get_relation().unwrap_or_default().later_labels;
+                let recent_labels = container
+                    .list_recent_labels(context.map_or(u64::MAX, |context| context.start_index));
                 let hash = self.0.cluster.keys.hash_document_id(container.get_header().id);
-                for member in members.remove(&hash).unwrap_or_default() {
-                    if let Some(labeled) = change.apply_to_record(member)? {
-                        *member = labeled;
+                for (member, old) in members.remove(&hash).unwrap_or_default() {
+                    if member.get_role().is_deleted() {
+                        continue;
+                    }
+                    let mut labels = old.map_or(&later_labels, |_| &recent_labels).clone();
+                    // A request may have removed one from this member since.
+                    if let Some(old) = old.filter(|old| !old.get_role().is_deleted()) {
+                        let old_labels = old.list_labels();
+                        labels.retain(|label| old_labels.contains(&label.as_str()));
+                    }
+                    *member = member.add_stored_labels(&labels);
+                    if let Some(restore) = restore {
+                        let mut history = member.get_history();
+                        history.local.restore_id = restore.job.id.0;
+                        *member = member.clone().replace_history(history);
                     }
                     tokio::task::coop::consume_budget().await;
                 }

@@ -63,20 +63,38 @@ impl Client {
     pub(super) async fn check_member_replacements(
         &self,
         id: &str,
+        rules: (&Restriction, &HoldTable),
+        replace: impl Fn(&Record) -> Result<Option<Record>>,
+    ) -> Result<()> {
+        self.check_labeled_replacements(id, &[], rules, replace).await
+    }
+
+    /// Like [`Self::check_member_replacements`], for members that first get `added_labels`.
+    pub(super) async fn check_labeled_replacements(
+        &self,
+        id: &str,
+        added_labels: &[String],
         (restriction, holds): (&Restriction, &HoldTable),
         replace: impl Fn(&Record) -> Result<Option<Record>>,
     ) -> Result<()> {
         if holds.is_empty() {
             return Ok(());
         }
-        let candidates = Query::all([build_member_query(id), holds.select_candidates()]);
-        let check_member = |old: &Record| match holds.check_replacement(old, replace(old)?.as_ref())
-        {
-            Err(Error::OnHold { id: member_id, hold, .. }) => {
-                let member = hold.filter(|_| restriction.is_empty()).map(|hold| (member_id, hold));
-                Err(Error::HeldMember { id: id.to_owned(), member })
+        let change = LabelChange::new(added_labels, &[]).ok();
+        let terms = change.as_ref().map(LabelTerms::new).transpose()?;
+        let is_affected = |leaf: &Query| terms.iter().any(|terms| terms.may_affect_leaf(leaf));
+        let held = holds.select_candidates().remove_leaves(is_affected);
+        let candidates = Query::all([build_member_query(id), held]);
+        let check_member = |old: &Record| {
+            let old = &old.add_stored_labels(added_labels);
+            match holds.check_replacement(old, replace(old)?.as_ref()) {
+                Err(Error::OnHold { id: member_id, hold, .. }) => {
+                    let hold = hold.filter(|_| restriction.is_empty());
+                    let member = hold.map(|hold| (member_id, hold));
+                    Err(Error::HeldMember { id: id.to_owned(), member })
+                }
+                result => result,
             }
-            result => result,
         };
         self.visit_members(&self.list_matching_ids(candidates).await?, check_member).await
     }

@@ -8,15 +8,11 @@ use sealdex_protocol::codec;
 use sealdex_protocol::job::{JobId, JobOutcome};
 use serde::{Deserialize, Serialize};
 
-use super::access::build_request;
 use super::change::ContainerChange;
 use super::queries::{build_member_query, select_members};
 use crate::record::Record;
 use crate::record::relation::{HAS_PENDING_CHANGE, IS_DELETED, PendingChange, Relation, Role};
-use crate::{
-    BodyKind, Client, Error, JobStatus, LabelChange, QUARANTINE_LABEL, Restriction, Result,
-    SearchRequest,
-};
+use crate::{BodyKind, Client, Error, JobStatus, LabelChange, QUARANTINE_LABEL, Result};
 
 /// Begins a `compared_hash` that is an encoded [`ChangeOwner`]. An import compares no version, and
 /// earlier releases read this as the hash of none.
@@ -180,18 +176,20 @@ impl ContainerChange {
             is_input_stored = !owner.has_member_lines
                 || summary.is_some_and(|job| job.status == JobStatus::Ended(JobOutcome::Finished));
         }
+        let gained_labels = self.record.get_history().local.gained_labels;
+        Box::pin(self.label_kept_members(&gained_labels, owner.job.id)).await?;
         let (mut role, mut may_have_deleted_member) = (self.record.get_role(), false);
         if let Role::Container { member_count, deleted_content_hash: None } = &mut role
             && self.pending.stored_count.is_none()
         {
-            let live_count = self.count_matches(build_member_query(&self.id)).await?;
+            let live_count = client.count_matches(build_member_query(&self.id), None).await?;
             if !is_input_stored {
                 *member_count = (live_count + 1).max(*member_count);
             }
             // A backup has a line for each member. After an import, members that the cluster had can
             // make up for a deleted one in the count.
             may_have_deleted_member = (live_count < *member_count || !owner.job.is_restore)
-                && self.count_matches(select_members(&self.id, &[IS_DELETED])).await? > 0;
+                && client.count_matches(select_members(&self.id, &[IS_DELETED]), None).await? > 0;
         }
         let quarantine = (!is_input_stored && self.pending.stored_count.is_some())
             .then(|| LabelChange::new(&[QUARANTINE_LABEL.into()], &[]))
@@ -202,14 +200,12 @@ impl ContainerChange {
             // The end of an empty change removes bytes that have a deleted member.
             let pending = (!pending.is_empty() || may_have_deleted_member).then_some(pending);
             let record = record.replace_relation(Some(Relation { role, pending, ..relation }));
+            let mut history = record.get_history();
+            history.local.gained_labels.clear();
+            let record = record.replace_history(history);
             let labeled = quarantine.as_ref().and_then(|add| add.apply_to_record(&record).ok()?);
             Some(labeled.unwrap_or(record))
         })
         .await
-    }
-
-    async fn count_matches(&self, query: sealdex_text::query::Query) -> Result<u64> {
-        let request = build_request(query, &Restriction::default());
-        Ok(self.client.search(SearchRequest { limit: Some(1), ..request }).await?.count())
     }
 }

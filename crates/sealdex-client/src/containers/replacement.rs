@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::history::HistoryRecorder;
 use crate::document::{BodyKind, hash_content};
 use crate::record::Record;
 use crate::record::relation::{PendingChange, Relation, Role};
@@ -25,12 +26,18 @@ impl RelatedRecords {
     }
 
     /// Applies [`adapt_put`] to each put.
-    pub fn adapt_puts(&self, operations: &mut [LoggedOperation]) -> Result<()> {
+    pub fn adapt_puts(
+        &self,
+        operations: &mut [LoggedOperation],
+        recorder: HistoryRecorder,
+    ) -> Result<()> {
         for operation in operations {
             // The put of such an ID waits until its members are gone, and is then decided again.
             let old = self.0.get(&operation.get_hash()).filter(|old| !old.removes_all_members());
             if let Some(new) = &mut operation.record {
-                *new = adapt_put(old, new)?;
+                *new = old
+                    .into_iter()
+                    .fold(adapt_put(old, new)?, |new, old| recorder.record_put(old, new));
                 if old.is_some_and(Record::is_change_incomplete) {
                     *new = new.clone().set_change_incomplete(false);
                 }

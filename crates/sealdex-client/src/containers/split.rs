@@ -129,16 +129,17 @@ impl Client {
         }))
     }
 
-    /// Fails if a hold covers a member of the container `id` that a new file with `members` would remove
-    /// or change. An unread member survives only if the file `is_extension` of the stored one, because
-    /// its bytes are unknown.
+    /// Fails if a hold covers a member of `container` that a new file with `members` would remove or
+    /// change, or if it would once the member has the file's `labels`, which come first. An unread
+    /// member survives only if the file `is_extension` of the stored one, because its bytes are unknown.
     pub async fn check_surviving_members(
         &self,
-        id: &str,
-        members: Vec<MemberSummary>,
+        container: &StoredDocument,
+        (members, labels): (Vec<MemberSummary>, &[String]),
         is_extension: bool,
         restriction: &Restriction,
     ) -> Result<()> {
+        let (id, labeled) = (&container.id, container.record.replace_labels(labels)?);
         let (mut copy_counts, mut former_keys) =
             (HashMap::<_, usize>::default(), HashSet::default());
         let mut content_hashes = HashMap::default();
@@ -165,7 +166,9 @@ impl Client {
                 || former_keys.contains(FamilyRole::Attachment.get_family_id(key));
             Ok((is_equal || is_refusal(old)).then(|| old.clone()))
         };
-        self.check_member_replacements(id, (restriction, &holds), keep_if_equal).await
+        let added_labels = labeled.subtract_labels(&container.record);
+        self.check_labeled_replacements(id, &added_labels, (restriction, &holds), keep_if_equal)
+            .await
     }
 }
 

@@ -2,8 +2,12 @@
 //!
 //! Each is idempotent, because no request writes the members meanwhile.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+
+use sealdex_protocol::job::JobId;
+use sealdex_text::query::Query;
 
 use super::change::ContainerChange;
 use super::queries::{build_member_query, select_members};
@@ -61,6 +65,23 @@ impl ContainerChange {
             (pending.deletes_members, pending.is_user_deletion) = (false, false)
         })
         .await
+    }
+
+    /// Adds `labels` to the members that the restore `job_id` has not stored. The others have the
+    /// labels of their own lines.
+    pub async fn label_kept_members(&self, labels: &[String], JobId(job_id): JobId) -> Result<()> {
+        let Ok(change) = LabelChange::new(labels, &[]) else { return Ok(()) };
+        let mut ids = BTreeSet::new();
+        for label in labels {
+            let unlabeled = Query::all([build_member_query(&self.id), !Query::from_label(label)]);
+            ids.extend(self.client.list_matching_ids(unlabeled).await?);
+        }
+        let added_bytes = LabelTerms::new(&change)?.added_bytes;
+        let add_labels = move |old: &Record, _: &HoldTable| {
+            let is_kept = old.get_history().local.restore_id != job_id;
+            is_kept.then(|| change.apply_to_member(old)).flatten().or_else(|| Some(old.clone()))
+        };
+        self.replace_members(&Vec::from_iter(ids), added_bytes, add_labels).await
     }
 
     /// Changes the labels of all members, and releases them from their inherited protection.

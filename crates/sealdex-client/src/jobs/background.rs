@@ -157,6 +157,14 @@ impl Client {
         }))
     }
 
+    /// Returns the log index at which the import or restore began to which the job `id` belongs.
+    pub(crate) fn get_import_start_index(&self, id: JobId) -> u64 {
+        let cluster = &self.0.cluster;
+        let job = cluster.read_state(|state| state.added.jobs.get_job(id).cloned());
+        let description = job.and_then(|job| JobDescription::decrypt(cluster, &job).ok());
+        description.and_then(|own| own.kind.get_tracking_job()).map_or(id, |other| other.min(id)).0
+    }
+
     fn find_import(&self, jobs: Vec<std::sync::Arc<StoredJob>>) -> Option<JobId> {
         let import = jobs.into_iter().find(|job| {
             let description = JobDescription::decrypt(&self.0.cluster, job).ok();

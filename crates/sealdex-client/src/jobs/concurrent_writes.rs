@@ -18,7 +18,8 @@
 //! | Another import | either may win | changes the document if it still matches |
 //!
 //! The line of a member is omitted after the deletion or the move of its container, and never
-//! because a pending change has deleted that member.
+//! because a pending change has deleted that member. After the deletion of a member, the line of its
+//! container is stored without the bytes.
 //!
 //! Each request of an import with a parent job keeps what was written since that began, like a retry.
 //! Without a parent, an import with `?atomic=true` has one step, and applies like a batch.
@@ -33,12 +34,12 @@ use sealdex_transport::Lane;
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::sealed_writes::{EarlierWrite, EarlierWrites};
+use super::sealed_writes::{EarlierWrite, EarlierWrites, WriteKind, list_last_writes};
 use crate::attempt::spawn_periodically;
 use crate::cluster::POLL_INTERVAL;
 use crate::holds::{HoldCache, HoldTable};
 use crate::record::{Record, VersionId};
-use crate::snapshot::{LoggedOperation, Precondition, Snapshots, load_updates};
+use crate::snapshot::{Precondition, Snapshots, load_updates};
 use crate::{Error, Result, WallLabels};
 
 /// The versions in the input of those records to which the import has added labels.
@@ -50,8 +51,7 @@ struct LoggedWrite {
     precondition: Precondition,
     /// The holds at its index, if this attempt has seen them.
     holds: Option<Arc<HoldTable>>,
-    /// Whether it left no members at its ID, if this attempt has seen it.
-    removes_members: Option<bool>,
+    kind: WriteKind,
     /// See [`EarlierWrite::may_be_overwritten`].
     may_be_overwritten: bool,
 }
@@ -71,18 +71,11 @@ impl LoggedWrite {
             Precondition::Labels(digest) => digest == record.compute_label_digest(),
             Precondition::Walls(digest) => walls.allows_logged_put(digest, record),
         };
-        is_satisfied && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
+        let lacks_content = || record.get_role().get_deleted_content_hash().is_some();
+        is_satisfied
+            && !(self.kind == WriteKind::ContentDeletion && lacks_content())
+            && self.holds.iter().all(|holds| holds.check_replacement(record, None).is_ok())
     }
-}
-
-/// Whether `operation` deletes a document, all members of a container, or its bytes with a member.
-fn is_deletion(operation: &LoggedOperation) -> bool {
-    let Some(record) = &operation.record else { return true };
-    let role = record.get_role();
-    role.is_deleted()
-        || operation.precondition == Precondition::None
-            && !operation.is_imported
-            && (role.get_deleted_content_hash().is_some() || record.removes_all_members())
 }
 
 pub(crate) struct ConcurrentWrites {
@@ -151,16 +144,10 @@ impl ConcurrentWrites {
         let (entries, hold_settings): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         let cluster = &self.snapshots.cluster;
         let updates = load_updates(cluster, &entries, |_| None, &layouts, Lane::Bulk).await?;
-        for ((index, mut update), hold_setting) in updates.into_iter().zip(hold_settings) {
-            // A batch that puts a document after its delete has only replaced it.
-            let mut hashes = HashSet::default();
-            update.operations.reverse();
-            update.operations.retain(|last| {
-                last.row.is_none()
-                    && hashes.insert(last.get_hash())
-                    && (is_deletion(last) || (self.earlier.is_some() && !last.is_imported))
-            });
-            if update.operations.is_empty()
+        for ((index, update), hold_setting) in updates.into_iter().zip(hold_settings) {
+            let mut operations = list_last_writes(&update);
+            operations.retain(|(_, kind)| kind.is_deletion() || self.earlier.is_some());
+            if operations.is_empty()
                 || update.guard.is_some()
                     && self.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)?
             {
@@ -168,16 +155,14 @@ impl ConcurrentWrites {
             }
             let holds = hold_setting.map(|stored| self.holds.load_earlier_table(cluster, &stored));
             let holds = holds.transpose()?;
-            for operation in update.operations {
+            for (operation, kind) in operations {
                 let hash = operation.get_hash();
                 let listed = writes.entry(hash).or_insert_with(|| self.list_earlier_writes(hash));
                 listed.reserve_exact(usize::from(listed.is_empty()));
                 listed.push(LoggedWrite {
                     precondition: operation.precondition,
                     holds: holds.clone(),
-                    removes_members: Some(operation.record.is_none_or(|record| {
-                        record.removes_all_members() || !record.get_role().keeps_members()
-                    })),
+                    kind,
                     may_be_overwritten: false,
                 });
             }
@@ -187,10 +172,10 @@ impl ConcurrentWrites {
     }
 
     fn list_earlier_writes(&self, hash: DocumentHash) -> Vec<LoggedWrite> {
-        let convert_write = |EarlierWrite { precondition, may_be_overwritten }| LoggedWrite {
+        let convert_write = |EarlierWrite { precondition, kind, may_be_overwritten }| LoggedWrite {
             precondition,
             holds: None,
-            removes_members: None,
+            kind,
             may_be_overwritten,
         };
         self.earlier
@@ -201,7 +186,7 @@ impl ConcurrentWrites {
     }
 
     /// Whether an earlier request of this import may have stored a line after a write of the
-    /// document with `hash`. Seals do not record imports, so only its absence shows that none did.
+    /// document with `hash`.
     pub fn may_have_overwritten_write(&self, hash: DocumentHash) -> bool {
         let mut writes = self.earlier.iter().flat_map(|earlier| earlier.iter_writes(hash));
         writes.any(|write| write.may_be_overwritten)
@@ -221,26 +206,33 @@ impl ConcurrentWrites {
         self.list_earlier_writes(hash).iter().any(|write| write.precondition != Precondition::None)
     }
 
-    /// Returns the containers of those members among `records` whose ID had an unconditional write
-    /// before this attempt. A seal does not record whether that was a deletion.
-    pub fn list_rewritten_containers<'a>(
+    /// Returns the hashes of those containers among `records` whose bytes a write in the replica has
+    /// deleted with a member.
+    pub async fn list_deleted_contents<'a>(
         &self,
-        records: impl Iterator<Item = &'a Record>,
-    ) -> Vec<DocumentHash> {
-        let Some(earlier) = &self.earlier else { return Vec::new() };
-        let ids = HashSet::from_iter(records.flat_map(Record::get_container_id)).into_iter();
-        let hashes = ids.map(|id| self.snapshots.cluster.keys.hash_document_id(id.as_bytes()));
-        hashes.filter(|&hash| earlier.has_unconditional_write(hash)).collect()
+        records: impl Iterator<Item = (DocumentHash, &'a Record)>,
+        holds: &HoldTable,
+    ) -> Result<HashSet<DocumentHash>> {
+        self.snapshots.retry_read(|| self.read_backlog()).await?;
+        let writes = self.writes.lock().await;
+        let deleted = records.filter(|&(hash, record)| {
+            let listed =
+                writes.get(&hash).cloned().unwrap_or_else(|| self.list_earlier_writes(hash));
+            listed.iter().any(|write| {
+                write.kind == WriteKind::ContentDeletion
+                    && write.replaces_record(record, None, &self.walls)
+            }) && holds.check_replacement(record, None).is_ok()
+        });
+        Ok(deleted.map(|(hash, _)| hash).collect())
     }
 
     /// Returns the ascending hashes of those documents whose last one of `records` a write in the
     /// replica has replaced. The caller must store the others, unless another attempt has.
-    /// `kept_containers` are those of [`Self::list_rewritten_containers`] that still are containers.
     pub async fn list_replaced<'a>(
         &self,
         records: impl Iterator<Item = (DocumentHash, &'a Record)>,
         line_versions: &LineVersions,
-        (holds, kept_containers): (&HoldTable, &HashSet<DocumentHash>),
+        holds: &HoldTable,
     ) -> Result<Vec<DocumentHash>> {
         self.snapshots.retry_read(|| self.read_backlog()).await?;
         let mut writes = self.writes.lock().await;
@@ -253,8 +245,7 @@ impl ConcurrentWrites {
                 let hash = self.snapshots.cluster.keys.hash_document_id(id.as_bytes());
                 let container_writes = list_writes(hash).into_iter();
                 listed.extend(container_writes.filter(|write| {
-                    write.precondition == Precondition::None
-                        && write.removes_members.unwrap_or(!kept_containers.contains(&hash))
+                    write.precondition == Precondition::None && write.kind.removes_members()
                 }));
             }
             (hash, (record, listed))
@@ -271,7 +262,9 @@ impl ConcurrentWrites {
                 replaced.push(hash);
             } else {
                 // `record` is ordered after these writes, and so is each later version in the input.
-                writes.insert(hash, Vec::new());
+                // A rebuilt part must lose the bytes again.
+                let is_kept = |write: &LoggedWrite| write.kind == WriteKind::ContentDeletion;
+                writes.insert(hash, listed.into_iter().filter(is_kept).collect());
             }
         }
         Ok(replaced)

@@ -1,7 +1,9 @@
 //! The documents that updates wrote while a job was open. Seals record them for its retries.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 
+use foldhash::HashSet;
 use sealdex_protocol::job::{JobCommand, JobId, SealedWrites};
 use sealdex_protocol::{SessionId, codec};
 use sealdex_replica::Maintenance;
@@ -11,14 +13,73 @@ use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Cluster, ObjectWriter, Payload, run_blocking, run_concurrently};
+use crate::record::deserialize_later_field;
 use crate::restriction::WallDigest;
-use crate::snapshot::{LoggedUpdate, Precondition};
+use crate::snapshot::{LoggedOperation, LoggedUpdate, Precondition};
 use crate::{Error, Result};
 
 const MAX_INLINE_BYTES: usize = 512;
 const MAX_CONCURRENT_READS: usize = 16;
 
-/// The last write of one seal to a document with one dependency. Its encoding has a fixed size.
+/// What a write has left at the ID of its document.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum WriteKind {
+    /// A document without members. The previous release records no kind, and takes each write for this.
+    #[default]
+    Put,
+    /// A container with its members.
+    ContainerPut,
+    /// No document, or one that takes the place of a container whose members are deleted or moved.
+    Deletion,
+    /// A container that has lost its bytes with a member.
+    ContentDeletion,
+}
+
+impl WriteKind {
+    fn from_operation(operation: &LoggedOperation) -> Self {
+        let Some(record) = &operation.record else { return Self::Deletion };
+        // The steps of a pending change rewrite the container, and depend on its version.
+        let (role, is_request) = (record.get_role(), operation.precondition == Precondition::None);
+        if role.is_deleted() || is_request && record.removes_all_members() {
+            Self::Deletion
+        } else if is_request && role.get_deleted_content_hash().is_some() {
+            Self::ContentDeletion
+        } else if role.keeps_members() {
+            Self::ContainerPut
+        } else {
+            Self::Put
+        }
+    }
+
+    pub fn is_deletion(self) -> bool {
+        matches!(self, Self::Deletion | Self::ContentDeletion)
+    }
+
+    pub fn removes_members(self) -> bool {
+        matches!(self, Self::Put | Self::Deletion)
+    }
+}
+
+/// Returns the writes of `update` that can override a job's line. A batch that puts a document after
+/// its delete has only replaced it.
+pub(super) fn list_last_writes(update: &LoggedUpdate) -> Vec<(&LoggedOperation, WriteKind)> {
+    let mut hashes = HashSet::default();
+    let operations = update.operations.iter().rev();
+    let operations = operations
+        .filter(|last| last.row.is_none() && hashes.insert(last.get_hash()) && !last.is_imported);
+    operations.map(|last| (last, WriteKind::from_operation(last))).collect()
+}
+
+/// The payload of one seal.
+#[derive(Serialize, Deserialize)]
+struct SealPayload {
+    writes: Vec<SealedWrite>,
+    /// One for each of `writes`. The previous release neither writes nor reads them.
+    #[serde(deserialize_with = "deserialize_later_field")]
+    kinds: Vec<WriteKind>,
+}
+
+/// The last write of one seal to a document with one dependency and one kind. Its encoding has a fixed size.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct SealedWrite {
     hash: [u8; 16],
@@ -58,25 +119,25 @@ pub(crate) async fn record_sealed_writes(
     };
     let (mut last_indexes, mut write_count) = (BTreeMap::new(), 0);
     for (index, update) in updates.iter().filter(|(index, _)| *index > job.0) {
-        for operation in update.operations.iter().filter(|operation| !operation.is_imported) {
+        write_count += update.operations.iter().filter(|operation| !operation.is_imported).count();
+        for (operation, kind) in list_last_writes(update) {
             let hash = operation.get_hash().0.to_be_bytes();
-            last_indexes.insert((hash, operation.precondition), *index);
-            write_count += 1;
+            last_indexes.insert((hash, operation.precondition, kind), *index);
         }
     }
-    if last_indexes.is_empty() {
+    if write_count == 0 {
         return Ok(());
     }
     let mut documents =
-        Vec::from_iter(last_indexes.into_iter().map(|((hash, precondition), index)| SealedWrite {
-            hash,
-            index: index.to_le_bytes(),
-            precondition: encode_precondition(precondition),
+        Vec::from_iter(last_indexes.into_iter().map(|((hash, precondition, kind), index)| {
+            let precondition = encode_precondition(precondition);
+            (SealedWrite { hash, index: index.to_le_bytes(), precondition }, kind)
         }));
     let entry_bytes = size_of::<SealedWrite>();
     // The number of distinct documents would show the servers that some were written twice.
     documents.resize(pad_length(write_count * entry_bytes) / entry_bytes, Default::default());
-    let bytes = codec::encode(&documents);
+    let (writes, kinds) = documents.iter().cloned().unzip();
+    let bytes = codec::encode(&SealPayload { writes, kinds });
     let mut writer = ObjectWriter::new(&cluster.servers, session);
     let payload = match bytes.len() {
         ..=MAX_INLINE_BYTES => Payload::Inline(bytes.into()),
@@ -97,6 +158,7 @@ pub(super) struct EarlierWrites(Vec<([u8; 16], EarlierWrite)>);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct EarlierWrite {
     pub precondition: Precondition,
+    pub kind: WriteKind,
     /// Whether it has a precondition, and an earlier request of the same import may have followed it.
     pub may_be_overwritten: bool,
 }
@@ -112,19 +174,21 @@ impl EarlierWrites {
             let loads = seals.iter().map(|sealed| async {
                 Ok(cluster
                     .servers
-                    .load_payload::<Vec<SealedWrite>>(Purpose::Job, &[], &sealed.writes, Lane::Bulk)
+                    .load_payload::<SealPayload>(Purpose::Job, &[], &sealed.writes, Lane::Bulk)
                     .await?)
             });
             let loaded = run_concurrently(MAX_CONCURRENT_READS, loads.collect()).await?;
             let later = loaded
                 .into_iter()
-                .flatten()
-                .filter(|write| u64::from_le_bytes(write.index) > job.0);
-            writes.extend(later.map(|write| {
+                .flat_map(|SealPayload { writes, kinds }| {
+                    writes.into_iter().zip(kinds.into_iter().chain(repeat(WriteKind::Put)))
+                })
+                .filter(|(write, _)| u64::from_le_bytes(write.index) > job.0);
+            writes.extend(later.map(|(write, kind)| {
                 let precondition = decode_precondition(write.precondition);
                 let may_be_overwritten = precondition != Precondition::None
                     && u64::from_le_bytes(write.index) < request_index;
-                (write.hash, EarlierWrite { precondition, may_be_overwritten })
+                (write.hash, EarlierWrite { precondition, kind, may_be_overwritten })
             }));
         }
         run_blocking(64 * writes.len(), move || {

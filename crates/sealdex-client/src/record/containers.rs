@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashSet;
+use sealdex_protocol::codec;
 use sealdex_protocol::limits::MAX_FILE_NAME_BYTES;
 use sealdex_text::query::Query;
 use sealdex_text::stream::{Symbol, iter_symbols};
@@ -11,7 +12,8 @@ use sealdex_text::{ANALYZER_VERSION, ExtractedText};
 use super::analysis::Analysis;
 use super::contents::{ContentLocation, Contents};
 use super::encode::Parts;
-use super::layout::{Details, HoldId, Record};
+use super::history::{History, Predecessor};
+use super::layout::{Details, HoldId, Record, RecordHeader, Version11Details, WELL_FORMED};
 use super::relation::{PendingChange, Relation, Role};
 use crate::document::{Body, BodyKind, Document};
 use crate::error::{Error, Result, check_limit};
@@ -78,7 +80,8 @@ impl Record {
         let pending = self.get_relation().and_then(|relation| relation.pending);
         let extended_hash = pending.and_then(|pending| pending.split_options.extended_hash);
         matches!(old.get_role(), Role::Container { .. })
-            && extended_hash.is_some_and(|hash| Some(hash) == old.get_content_hash())
+            && (extended_hash.is_some_and(|hash| Some(hash) == old.get_content_hash())
+                || self.find_predecessor(old).is_some_and(|predecessor| predecessor.is_extended))
     }
 
     /// Whether this version keeps searches from finding a content that `old` has, or lacks its bytes.
@@ -99,13 +102,14 @@ impl Record {
         let has_bytes = matches!(role, Role::Container { deleted_content_hash: None, .. });
         let is_withheld = parts.details.version_11.is_content_withheld && has_bytes;
         if let Role::Container { .. } = role {
-            let Details { labels, content_hash, source, kept, .. } = parts.details;
+            let Details { labels, content_hash, source, kept, version_11, .. } = parts.details;
             parts.details = Details {
                 analyzer_version: ANALYZER_VERSION,
                 labels,
                 content_hash,
                 source,
                 kept,
+                version_11: Version11Details { history: version_11.history, ..Default::default() },
                 ..Details::default()
             };
             parts.words.clear();
@@ -122,6 +126,13 @@ impl Record {
         parts.encode()
     }
 
+    /// Whether this is a container that has its bytes, and needs them for no split.
+    pub fn has_split_content(&self) -> bool {
+        let relation = self.get_relation().unwrap_or_default();
+        matches!(relation.role, Role::Container { deleted_content_hash: None, .. })
+            && relation.get_stored_count().is_none()
+    }
+
     /// Returns this container without its bytes.
     pub fn delete_container_content(&self) -> Self {
         let mut relation = self.get_relation().unwrap_or_default();
@@ -131,7 +142,7 @@ impl Record {
         self.replace_relation(Some(relation))
     }
 
-    /// See [`Version11Details::is_content_withheld`](super::layout::Version11Details).
+    /// See [`Version11Details::is_content_withheld`].
     pub fn is_content_withheld(&self) -> bool {
         self.get_details().is_some_and(|details| details.version_11.is_content_withheld)
     }
@@ -140,6 +151,33 @@ impl Record {
         let mut parts = Parts::decode(self);
         parts.details.version_11.is_content_withheld = is_withheld;
         parts.encode()
+    }
+
+    pub fn get_history(&self) -> History {
+        self.get_details().and_then(|details| details.version_11.history).unwrap_or_default()
+    }
+
+    /// Returns this container or member with `history`. No index term depends on that.
+    pub fn replace_history(self, history: History) -> Self {
+        let history = history.into_stored();
+        let Some(mut details) = self.get_details().filter(|own| own.version_11.history != history)
+        else {
+            return self;
+        };
+        details.version_11.history = history;
+        let mut rest = &self.0[..];
+        codec::decode_next::<RecordHeader>(&mut rest).expect(WELL_FORMED);
+        let header = &self.0[..self.0.len() - rest.len()];
+        codec::decode_next::<&[u8]>(&mut rest).expect(WELL_FORMED);
+        let details = codec::encode(&Bytes::from(codec::encode(&details)));
+        Self([header, &details, rest].concat().into())
+    }
+
+    /// Returns the entry of the bytes of `old` among the predecessors of this container.
+    pub fn find_predecessor(&self, old: &Self) -> Option<Predecessor> {
+        let hash = old.get_content_hash().filter(|_| !self.conceals_content(old))?;
+        let mut predecessors = self.get_history().predecessors.into_iter();
+        predecessors.rfind(|predecessor| hash.starts_with(&predecessor.hash_prefix))
     }
 
     /// Records that this version is `old` under another ID, so that its members follow it.

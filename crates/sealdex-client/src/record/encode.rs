@@ -21,6 +21,7 @@ use sealdex_text::{
 use super::analysis::Analysis;
 use super::contents::{ContentLocation, Contents};
 use super::escaped_words::escape_word;
+use super::history::History;
 use super::layout::{
     Details, FIRST_FORMAT_WITH_DETAILS, HoldId, RECORD_FORMAT, Record, get_equivalent_version,
 };
@@ -244,6 +245,11 @@ impl<'a> Parts<'a> {
         let (words, mut details) = stored.decode()?;
         if let (Some(relation), Origin::Input) = (&mut details.relation, origin) {
             relation.sanitize()?;
+        }
+        if let Origin::Input = origin {
+            let given_folders = details.version_11.history.unwrap_or_default().given_folders;
+            details.version_11.history =
+                History { given_folders, ..History::default() }.into_stored();
         }
         let mut parts = Parts { words, details: self.details.replace_analysis(details), ..self };
         if parts.kind != BodyKind::Text || parts.details.analyzer_version < FIRST_ACTIVE_VERSION {

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contents::{ContentLocation, Contents};
 use super::escaped_words::unescape_word;
+use super::history::History;
 use super::relation::Relation;
 use crate::cluster::Extents;
 use crate::document::BodyKind;
@@ -34,7 +35,12 @@ pub(super) const FIRST_FORMAT_WITH_DETAILS: u8 = 2;
 /// This many bytes of a token stream need as much memory in a build as one label, and so do this many words.
 const STREAM_BYTES_PER_PAIR: u64 = 10;
 const WORDS_PER_PAIR: u64 = 6;
-const WELL_FORMED: &str = "a record is well-formed: it was encoded here or authenticated";
+/// The weight of a label covers this many of its bytes.
+const INCLUDED_LABEL_BYTES: u64 = 32;
+/// A build holds three copies of a record, which can have each label twice.
+const LABEL_BYTES_PER_PAIR: u64 = 10;
+pub(super) const WELL_FORMED: &str =
+    "a record is well-formed: it was encoded here or authenticated";
 
 /// An encoded record.
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,6 +111,9 @@ pub(crate) struct Version11Details {
     /// Whether a hold has kept the last change at this ID from a member. No export or backup has it.
     #[serde(deserialize_with = "deserialize_later_field")]
     pub is_change_incomplete: bool,
+    /// `None` if it has the default.
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub history: Option<History>,
 }
 
 impl Version11Details {
@@ -145,8 +154,12 @@ pub(crate) struct RetainedHolds {
     pub hold_ids: Vec<HoldId>,
 }
 
-/// A record is authenticated, so the only possible error is that the details end before this field.
-fn deserialize_later_field<'a, D: serde::Deserializer<'a>, T: Deserialize<'a> + Default>(
+/// The input is authenticated, so the only possible error is that it ends before this field.
+pub(crate) fn deserialize_later_field<
+    'a,
+    D: serde::Deserializer<'a>,
+    T: Deserialize<'a> + Default,
+>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())
@@ -216,10 +229,19 @@ impl Record {
 
     /// Returns the number of labels that would need as much memory in a build as this record.
     pub fn count_weighted_pairs(&self) -> u64 {
-        let pair_count = u64::from(self.get_header().keyword_count);
-        let Some(details) = self.get_details() else { return pair_count };
+        let header = self.get_header();
+        let pair_count = u64::from(header.keyword_count);
+        let weigh_bytes = |byte_count: usize, label_count: u64| {
+            (byte_count as u64).saturating_sub(INCLUDED_LABEL_BYTES * label_count)
+                / LABEL_BYTES_PER_PAIR
+        };
+        let Some(details) = self.get_details() else {
+            return pair_count + weigh_bytes(header.keywords.len(), pair_count);
+        };
         let word_count = u64::from(details.word_count);
+        let label_bytes = details.labels.iter().map(|label| label.len()).sum();
         pair_count - word_count
+            + weigh_bytes(label_bytes, details.labels.len() as u64)
             + word_count.div_ceil(WORDS_PER_PAIR)
             + (details.stream.len() as u64).div_ceil(STREAM_BYTES_PER_PAIR)
     }

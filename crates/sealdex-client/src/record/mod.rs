@@ -9,6 +9,7 @@ mod extracted;
 #[cfg(test)]
 mod field_tests;
 mod fields;
+pub(crate) mod history;
 mod layout;
 mod matching;
 mod min_version;
@@ -25,7 +26,7 @@ mod version;
 pub(crate) use contents::ContentLocation;
 pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
-pub(crate) use layout::{HoldId, Record};
+pub(crate) use layout::{HoldId, Record, deserialize_later_field};
 pub(crate) use stored::MAX_RECORD_EXPANSION;
 pub(crate) use unindexed_text::{exclude_misread_text, include_unindexed_text};
 pub(crate) use version::VersionId;

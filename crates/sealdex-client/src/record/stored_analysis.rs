@@ -7,6 +7,7 @@ use sealdex_protocol::limits::MAX_DOCUMENT_KEYWORDS;
 use sealdex_text::stream::is_valid_stream;
 use sealdex_text::{ANALYZER_VERSION, term};
 
+use super::history::History;
 use super::layout::{Details, Record};
 use super::relation::Role;
 use crate::document::{BodyKind, StoredAnalysis};
@@ -40,6 +41,8 @@ impl StoredAnalysis {
         let mut details = Details::default().replace_analysis(details);
         details.relation.iter_mut().for_each(|relation| relation.later_labels.clear());
         details.version_11.is_change_incomplete = false;
+        let history = details.version_11.history.unwrap_or_default();
+        details.version_11.history = History { local: Default::default(), ..history }.into_stored();
         Self(Bytes::from(codec::encode(&(words, details))))
     }
 

@@ -63,6 +63,24 @@ async fn distinct_words_are_built_in_runs_that_fit_the_memory() {
     check_runs().await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn long_labels_are_built_in_runs_that_fit_the_memory() {
+    /// A third of the memory that a run of [`MAX_RUN_WEIGHT`] is granted, for each copy of its records.
+    const MAX_RECORD_BYTES: u64 = MAX_RUN_WEIGHT * 56 / 3;
+    let servers = InProcessCluster::start(1).await;
+    let client = connect_small_client(&servers).await;
+    let labels = Vec::from_iter((0..1000).map(|index| format!("{index:0250}"))).join(" ");
+    for chunk in 0..8 {
+        let ids = (0..12).map(|index| format!("d{chunk}-{index}"));
+        import_documents(&client, ids.map(|id| create_document(&id, &labels)).collect()).await;
+    }
+    client.compact().await.unwrap();
+    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+    let sizes = Vec::from_iter(catalog.runs.iter().map(|run| run.descriptor.count_record_bytes()));
+    assert!(sizes.iter().sum::<u64>() > MAX_RECORD_BYTES, "{sizes:?}");
+    assert!(sizes.iter().all(|&byte_count| byte_count <= MAX_RECORD_BYTES), "{sizes:?}");
+}
+
 /// The merge policy takes deleted documents to be of average size, so it underestimates this merge.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn merge_after_the_deletion_of_small_documents_is_split_by_its_true_weight() {

@@ -5,6 +5,7 @@ mod cluster_versions;
 mod collection;
 mod commits;
 mod conditional;
+mod container_histories;
 mod containers;
 mod content_migration;
 mod contents;

@@ -21,7 +21,9 @@ use super::preconditions::DecisionBasis;
 use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
-use crate::containers::{ContainerRequest, RelatedRecords, set_container_preconditions};
+use crate::containers::{
+    ContainerRequest, HistoryRecorder, RelatedRecords, set_container_preconditions,
+};
 use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, Resolution, Snapshot};
@@ -47,6 +49,8 @@ enum RoundOutcome<T> {
     Busy(String),
     /// A seal has outdated the read while the round checked the members of containers.
     Outdated,
+    /// The round would store a document, and the servers were full at their last probe.
+    Full,
 }
 
 impl Client {
@@ -113,15 +117,19 @@ impl Client {
             let ended = match result {
                 Ok(RoundOutcome::Ended(round)) => Some(round),
                 Ok(RoundOutcome::Outdated) => None,
-                Ok(RoundOutcome::Busy(_)) if round.is_optimistic() => {
+                Ok(RoundOutcome::Busy(_) | RoundOutcome::Full) if round.is_optimistic() => {
                     return Err(Rejection::Conflict.into());
                 }
-                // The pending change may be that of an earlier attempt.
-                Ok(RoundOutcome::Busy(_))
+                // An earlier attempt may have stored the pending change, or have filled the servers.
+                Ok(RoundOutcome::Busy(_) | RoundOutcome::Full)
                     if !round.is_step()
                         && let Some(index) = round.find_applied_index(update.digest).await? =>
                 {
                     Some(Round { guarded_index: Some(index), output: None })
+                }
+                Ok(RoundOutcome::Full) => {
+                    self.0.cluster.servers.require_free_space().await?;
+                    continue;
                 }
                 Ok(RoundOutcome::Busy(id)) if start_time.elapsed() > CONTENTION_TIMEOUT => {
                     return Err(Error::from_busy_container(&id));
@@ -285,17 +293,19 @@ impl Client {
         let is_analysis = matches!(dependency, Dependency::Analysis);
         let import_job =
             round.get_job_id().filter(|_| matches!(dependency, Dependency::Request(_)));
+        let import_job = import_job.map(|id| (id, self.get_import_start_index(id)));
         let (mut operations, output, records, related) =
             run_blocking(8 * byte_count + 256 * update.hashes.len(), {
                 let restriction = update.restriction.clone();
                 let holds = (!is_analysis).then(|| holds.clone());
                 let basis = DecisionBasis::new(&self.0.cluster, dependency);
+                let recorder = HistoryRecorder::new(&self.0.cluster, index);
                 move || {
                     let related = (!is_analysis).then(|| RelatedRecords::extract(&mut records));
                     let (mut operations, output) = decide(&records)?;
                     related.iter().try_for_each(|related| match import_job {
                         Some(job) => related.copy_lines(&mut operations, job),
-                        None => related.adapt_puts(&mut operations),
+                        None => related.adapt_puts(&mut operations, recorder),
                     })?;
                     basis.set_preconditions(&mut operations, &records, &restriction);
                     check_operations(&operations, &records, &restriction, holds.as_deref())?;
@@ -303,6 +313,13 @@ impl Client {
                 }
             })
             .await??;
+        // A label change rewrites whole records, so it takes the space that deletions need, like a put.
+        if !is_analysis
+            && self.0.cluster.servers.is_full()
+            && operations.iter().any(|operation| operation.record.is_some())
+        {
+            return Ok(RoundOutcome::Full);
+        }
         let rules = (update.restriction, &*holds);
         // Without an operation on documents, a writer of rows only reads them.
         if let Some(related) = &related

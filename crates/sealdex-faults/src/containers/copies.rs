@@ -2,9 +2,10 @@
 //! has only one matter.
 //!
 //! Each document of the input then has its labels from there, plus in a restore the walled one that it
-//! had, and all other documents are unchanged. That holds after a retry, after a canceled first run,
-//! and while another change is half applied. Nothing stays pending, and nobody downloads a deleted or
-//! a walled message.
+//! had. All other documents are unchanged, but for the wall that a restore adds to their container.
+//! That holds after a retry, after a canceled first run, while another change is half applied, and if
+//! an import lacks some members. Nothing stays pending, and nobody downloads a deleted or a walled
+//! message.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use reqwest::{Method, RequestBuilder};
 use sealdex_api::ContainerState;
 use serde_json::{Value, json};
@@ -58,20 +59,54 @@ impl std::fmt::Debug for Copy {
     }
 }
 
+impl Copy {
+    /// Removes the line of a random member from an export.
+    fn omit_member(&mut self, matter: &Matter, generator: &mut SmallRng) -> Result<()> {
+        let members = self.source.list_members(Caller::Admin).into_keys();
+        let Some((index, message)) = members.choose(generator) else { return Ok(()) };
+        self.source.containers.entry(index).or_default().members.remove(&message);
+        let (id, mut input) = (matter.format_member_id(index, message), Vec::new());
+        for line in self.input.split_inclusive(|&byte| byte == b'\n') {
+            if serde_json::from_slice::<Value>(line)?["id"] != id {
+                input.extend_from_slice(line);
+            }
+        }
+        self.input = input.into();
+        Ok(())
+    }
+}
+
 impl Operation for Copy {
     fn apply_to_model(&self, model: &mut Model) -> Reply {
         let is_restore = self.path == RESTORE_PATH;
         for (&index, line) in &self.source.containers {
             let container = model.containers.entry(index).or_default();
             let old = container.clone();
+            let keeps_bytes =
+                is_restore && old.has_bytes && !line.has_bytes && old.file == line.file;
+            if is_restore
+                && line.labels.contains(&Label::Wall)
+                && !old.labels.contains(&Label::Wall)
+            {
+                // A container that stays gets the label like any other change, before the lines.
+                container.labels.insert(Label::Wall);
+                let members = container.members.iter_mut();
+                for (_, labels) in
+                    members.filter(|(own, _)| keeps_bytes || !line.members.contains_key(own))
+                {
+                    labels.insert(Label::Wall);
+                }
+            }
+            let container_labels = if keeps_bytes { &container.labels } else { &old.labels };
             for (&message, labels) in &line.members {
-                let kept = old.members.get(&message).and_then(|stored| stored.get(&Label::Wall));
-                let labels = labels.iter().chain(kept.filter(|_| is_restore)).copied().collect();
+                let stored = container.members.get(&message).unwrap_or(container_labels);
+                let kept = stored.get(&Label::Wall).filter(|_| is_restore);
+                let labels = labels.iter().chain(kept).copied().collect();
                 container.members.insert(message, labels);
             }
             container.deleted.extend(line.deleted.iter().filter(|_| is_restore));
             container.deleted.retain(|message| !container.members.contains_key(message));
-            if is_restore && old.has_bytes && !line.has_bytes && old.file == line.file {
+            if keeps_bytes {
                 continue;
             }
             let kept = old.labels.get(&Label::Wall).filter(|_| is_restore);
@@ -98,8 +133,12 @@ pub(super) async fn run_copy_step(
     let source_path = if path == RESTORE_PATH { "/v1/backup" } else { "/v1/export" };
     let read_input = || async { Ok(matter.healthy_gateway.get_bytes(source_path).await?) };
     let input = retry_until_success(source_path, read_input).await?;
-    let copy = Copy { path, input, source: model.clone() };
+    let mut copy = Copy { path, input, source: model.clone() };
     apply_changes(matter, &mut model, generator).await?;
+    if path != RESTORE_PATH && generator.random() {
+        copy.omit_member(matter, generator)?;
+        *counts.lock().entry("partial import".into()).or_default() += 1;
+    }
 
     let disturbances = [Disturbance::Faults, Disturbance::Cancellation, Disturbance::PendingChange];
     let disturbance = *disturbances.choose(generator).expect("there are disturbances");
@@ -191,7 +230,8 @@ async fn check_copy(matter: &Matter, [earlier, old]: [&Model; 2], copy: &Copy) -
     let view = matter.read_view().await?;
     adopt_container_labels(&mut model, old, &view);
     if copy.path == RESTORE_PATH {
-        adopt_kept_walls(&mut model, &earlier.build_view(), &view, &copy.source.build_view());
+        let views = [earlier, old, &copy.source].map(Model::build_view);
+        adopt_walls_of_deleted_documents(&mut model, &views, &view);
     }
     ensure!(view == model.build_view(), "the copy has left {view:?}");
     let members = matter.search_members(Caller::User).await?;
@@ -199,13 +239,28 @@ async fn check_copy(matter: &Matter, [earlier, old]: [&Model; 2], copy: &Copy) -
     for (index, container) in model.containers.clone() {
         let state = matter.get_container(index).await?.and_then(|stored| stored.container);
         ensure!(state != Some(ContainerState::Expanding), "container {index} is not expanded");
-        // An import cannot tell whether its bytes contain a member that the cluster has deleted, and
-        // withholds them. The model has no such state.
-        if copy.path != RESTORE_PATH
-            && container.has_bytes
-            && !container.deleted.is_empty()
-            && matter.download_container(Caller::Admin, index).await?.is_none()
-        {
+        // An import of other bytes cannot tell whether they contain a member that the cluster has
+        // deleted, and withholds them.
+        let has_new_bytes = copy.source.containers.contains_key(&index)
+            && old
+                .containers
+                .get(&index)
+                .is_none_or(|old| !old.has_bytes || old.file != container.file);
+        let is_withheld =
+            copy.path != RESTORE_PATH && has_new_bytes && !container.deleted.is_empty();
+        let is_complete = container.file.iter().all(|own| container.members.contains_key(own));
+        let has_further_members = container.members.keys().any(|own| !container.file.contains(own));
+        for caller in [Caller::Admin, Caller::User] {
+            let download = matter.download_container(caller, index).await?;
+            let is_refused = is_withheld || caller == Caller::User && !is_complete;
+            ensure!(
+                download.as_ref() == container.get_download(caller).filter(|_| !is_refused)
+                    || download.is_none() && caller == Caller::User && has_further_members,
+                "{caller:?} downloads {download:?} from container {index}"
+            );
+        }
+        // The models of the other operations have neither state.
+        if container.has_bytes && (is_withheld || !is_complete) {
             let (gateway, id) = (&matter.healthy_gateway, matter.format_container_id(index));
             let delete = || async {
                 Ok(send_request(matter.build_document_request(gateway, Method::DELETE, &id))
@@ -213,16 +268,6 @@ async fn check_copy(matter: &Matter, [earlier, old]: [&Model; 2], copy: &Copy) -
             };
             retry_until_success("a deletion", delete).await?;
             model.containers.remove(&index);
-            continue;
-        }
-        let has_further_members = container.members.keys().any(|own| !container.file.contains(own));
-        for caller in [Caller::Admin, Caller::User] {
-            let download = matter.download_container(caller, index).await?;
-            ensure!(
-                download.as_ref() == container.get_download(caller)
-                    || download.is_none() && caller == Caller::User && has_further_members,
-                "{caller:?} downloads {download:?} from container {index}"
-            );
         }
     }
     Ok(model)
@@ -242,20 +287,27 @@ fn adopt_container_labels(model: &mut Model, old: &Model, view: &View) {
     }
 }
 
-/// Lets each of the `restored` documents keep the walled label that it had when the restore began,
-/// even if a concurrent change has deleted it or that label.
-fn adopt_kept_walls(model: &mut Model, earlier: &View, actual: &View, restored: &View) {
-    let has_wall =
-        |labels: Option<&Labels>| labels.is_some_and(|labels| labels.contains(&Label::Wall));
+/// Lets each `restored` document that a concurrent change has deleted keep the walled label that it had
+/// before. That change led from `earlier` to `old`.
+fn adopt_walls_of_deleted_documents(
+    model: &mut Model,
+    [earlier, old, restored]: &[View; 3],
+    actual: &View,
+) {
+    let is_kept = |[earlier, old, restored, actual]: [Option<&Labels>; 4]| {
+        let has_wall = |labels: &Labels| labels.contains(&Label::Wall);
+        earlier.is_some_and(has_wall)
+            && old.is_none()
+            && restored.is_some()
+            && actual.is_some_and(has_wall)
+    };
+    let views = [earlier, old, restored, actual];
     for (index, container) in &mut model.containers {
-        let is_kept = |view: &View| has_wall(view.containers.get(index));
-        if restored.containers.contains_key(index) && is_kept(earlier) && is_kept(actual) {
+        if is_kept(views.map(|view| view.containers.get(index))) {
             container.labels.insert(Label::Wall);
         }
         for (&message, labels) in &mut container.members {
-            let key = (*index, message);
-            let is_kept = |view: &View| has_wall(view.members.get(&key));
-            if restored.members.contains_key(&key) && is_kept(earlier) && is_kept(actual) {
+            if is_kept(views.map(|view| view.members.get(&(*index, message)))) {
                 labels.insert(Label::Wall);
             }
         }

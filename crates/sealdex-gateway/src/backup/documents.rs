@@ -49,6 +49,8 @@ pub(crate) struct DocumentImporter {
     frame_bytes: usize,
     /// See [`BackupReader::get_analyzer_version`].
     analyzer_version: u8,
+    /// See [`BackupReader::marks_withheld_contents`].
+    marks_withheld_contents: bool,
     /// The memory that the caller has reserved for sets of versions.
     pub version_bytes: usize,
     /// The documents of earlier frames, in order.
@@ -71,6 +73,7 @@ impl DocumentImporter {
             reservation: account.try_reserve(0)?,
             frame_bytes: 0,
             analyzer_version: 0,
+            marks_withheld_contents: false,
             version_bytes: 0,
             encodings: VecDeque::new(),
             state,
@@ -87,6 +90,7 @@ impl DocumentImporter {
         let entries = reader.read_entries().await?;
         (self.frame_bytes, self.analyzer_version) =
             (reader.get_reserved_bytes(), reader.get_analyzer_version());
+        self.marks_withheld_contents = reader.marks_withheld_contents();
         Ok(entries)
     }
 
@@ -191,8 +195,14 @@ impl DocumentImporter {
         let reservation = std::mem::replace(&mut self.reservation, self.account.try_reserve(0)?);
         let documents = std::mem::take(&mut self.documents);
         let client = self.state.client.clone();
-        let analyzer_version = self.analyzer_version;
-        let encode = move || client.encode_restored_documents(documents, analyzer_version);
+        let Self { analyzer_version, marks_withheld_contents, .. } = *self;
+        let encode = move || {
+            let mut encoded = client.encode_restored_documents(documents, analyzer_version)?;
+            if !marks_withheld_contents {
+                client.schedule_content_checks(&mut encoded);
+            }
+            Ok::<_, sealdex_client::Error>(encoded)
+        };
         let user = self.user.clone();
         let task = tokio::spawn(async move { Ok(user.run_blocking(encode).await??) });
         self.encodings.push_back((AbortOnDropHandle::new(task), reservation));

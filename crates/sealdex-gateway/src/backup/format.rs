@@ -16,7 +16,8 @@
 use axum::body::Body;
 use bytes::{Bytes, BytesMut};
 use sealdex_api::{BACKUP_TRAILER_BYTES, encode_backup_trailer};
-use sealdex_client::{BodyKind, MemoryAccount, MemoryReservation, StoredAnalysis};
+use sealdex_client::{BodyKind, Client, MemoryAccount, MemoryReservation, StoredAnalysis};
+use sealdex_protocol::version::Version;
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message, is_message_length};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
 use sealdex_text::{ANALYZER_VERSION, FileFields, Member};
@@ -30,7 +31,10 @@ use crate::reservation::resize_reservation;
 
 const MAGIC: &[u8] = b"SEALDEXB";
 const MANIFEST_MAGIC: &[u8] = b"SEALDEXM";
-const FORMAT_VERSION: u8 = 5;
+/// Format 6 has the entries of format 5, but its records can have details of cluster version 11. The
+/// readers of format 5 would drop those, and so serve the bytes that a container withholds.
+const FORMAT_VERSION: u8 = 6;
+const VERSION_10_FORMAT: u8 = 5;
 const BACKUP_ID_BYTES: usize = 16;
 /// A frame is closed once its entries have this size, just below a padded length.
 pub(crate) const FRAME_BYTES: usize = 252 << 10;
@@ -206,6 +210,11 @@ impl FrameSequence {
     }
 }
 
+/// Returns the format of a file whose documents `client` has read already.
+pub(crate) fn choose_format(client: &Client) -> u8 {
+    if client.has_cluster_version(Version::V11) { FORMAT_VERSION } else { VERSION_10_FORMAT }
+}
+
 pub(crate) struct BackupWriter {
     frames: FrameSequence,
     plaintext: Vec<u8>,
@@ -213,13 +222,13 @@ pub(crate) struct BackupWriter {
 }
 
 impl BackupWriter {
-    /// `backup_id` must be random.
+    /// `backup_id` must be random. `format` is a result of [`choose_format`].
     pub fn start(
         master_key: &MasterKey,
-        backup_id: [u8; BACKUP_ID_BYTES],
+        (format, backup_id): (u8, [u8; BACKUP_ID_BYTES]),
         output: &mut Vec<u8>,
     ) -> Self {
-        let frames = FrameSequence::new(master_key, FORMAT_VERSION, backup_id);
+        let frames = FrameSequence::new(master_key, format, backup_id);
         let mut writer = Self { frames, plaintext: Vec::new(), section_bytes: 0 };
         writer.write_header(output);
         writer
@@ -399,9 +408,14 @@ impl BackupReader {
     /// Returns the version of the analyzer that indexed each [`EntryKind::Text`] of the current file.
     pub fn get_analyzer_version(&self) -> u8 {
         match self.frames.header[MAGIC.len()] {
-            FORMAT_VERSION => ANALYZER_VERSION,
+            VERSION_10_FORMAT.. => ANALYZER_VERSION,
             earlier => earlier,
         }
+    }
+
+    /// Whether the current file marks each container whose bytes have a deleted member.
+    pub fn marks_withheld_contents(&self) -> bool {
+        self.frames.header[MAGIC.len()] > VERSION_10_FORMAT
     }
 
     /// Returns the memory that is reserved for the entries of the last frame.
@@ -583,7 +597,8 @@ mod tests {
     /// Returns the header with the key check, two frames of content and the rest.
     fn write_parts(master_key: &MasterKey) -> [Vec<u8>; 4] {
         let mut parts: [Vec<u8>; 4] = Default::default();
-        let mut writer = BackupWriter::start(master_key, rand::random(), &mut parts[0]);
+        let mut writer =
+            BackupWriter::start(master_key, (FORMAT_VERSION, rand::random()), &mut parts[0]);
         for (content, part) in ["first", "second"].into_iter().zip(&mut parts[1..]) {
             writer.write_entry(&Entry::Content(content.into()), part);
             writer.write_frame(part);
@@ -619,7 +634,7 @@ mod tests {
             }
             // As the plaintext of an authentic frame, the input reaches the decoder of entries.
             let mut file = Vec::new();
-            let mut writer = BackupWriter::start(&key, rand::random(), &mut file);
+            let mut writer = BackupWriter::start(&key, (FORMAT_VERSION, rand::random()), &mut file);
             writer.plaintext = input.to_vec();
             writer.write_frame(&mut file);
             assert!(runtime.block_on(read_file(&key, file)).is_err());

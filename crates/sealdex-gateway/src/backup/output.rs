@@ -35,9 +35,9 @@ pub(crate) struct BackupOutput {
 }
 
 impl BackupOutput {
-    /// `id` must be random.
-    pub fn start(master_key: &MasterKey, id: [u8; 16], mut body: BodyWriter) -> Self {
-        Self { backup: BackupWriter::start(master_key, id, &mut body.buffer), body }
+    /// See [`BackupWriter::start`].
+    pub fn start(master_key: &MasterKey, header: (u8, [u8; 16]), mut body: BodyWriter) -> Self {
+        Self { backup: BackupWriter::start(master_key, header, &mut body.buffer), body }
     }
 
     pub async fn write_entry(&mut self, entry: &Entry) -> Result<(), ApiError> {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
-use sealdex_client::{MasterKey, Tombstone};
+use sealdex_client::{Client, MasterKey, Tombstone};
 use sealdex_protocol::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,9 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::format::{BackupReader, Entry, FRAME_BYTES, RESTORE_KEY_ERROR, build_error};
+use super::format::{
+    BackupReader, Entry, FRAME_BYTES, RESTORE_KEY_ERROR, build_error, choose_format,
+};
 use super::output::BackupOutput;
 use crate::admission::UserShare;
 use crate::context::GatewayState;
@@ -62,6 +64,7 @@ pub(crate) struct StoreAccess {
     /// Only a directory has a marker.
     marker_path: Option<PathBuf>,
     pub user: UserShare,
+    client: Client,
 }
 
 impl BackupDirectory {
@@ -92,6 +95,7 @@ impl StoreAccess {
             store_name: store_name.to_owned(),
             marker_path: state.backup_stores.get_marker_path(store_name),
             user: state.admission.get_user_share(""),
+            client: state.client.clone(),
         })
     }
 
@@ -139,7 +143,9 @@ impl StoreAccess {
         F: Future<Output = Result<(BackupOutput, T), ApiError>> + Send,
     {
         let mut file = StoredFile { id: rand::random(), length: 0, chunk_count: 0 };
-        let (body, value) = encode_file(key.clone(), file.id, false, produce).await?;
+        let (body, value) =
+            encode_file(key.clone(), (choose_format(&self.client), file.id), false, produce)
+                .await?;
         let mut frames = body.into_data_stream().fuse();
         let mut uploads = JoinSet::<object_store::Result<()>>::new();
         loop {
@@ -188,9 +194,13 @@ impl StoreAccess {
         index: &impl Serialize,
     ) -> Result<(), ApiError> {
         let bytes = codec::encode(index).into();
-        let (body, _) =
-            encode_file(key.clone(), rand::random(), true, |output| write_bytes(output, bytes))
-                .await?;
+        let (body, _) = encode_file(
+            key.clone(),
+            (choose_format(&self.client), rand::random()),
+            true,
+            |output| write_bytes(output, bytes),
+        )
+        .await?;
         let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(ApiError::internal)?;
         let path = build_index_path(&directory.name);
         for path in [&directory.get_path().join(INDEX_COPY_NAME), &path] {
@@ -356,7 +366,7 @@ fn describe_store_error(store_name: &str, error: &object_store::Error) -> ApiErr
 /// Returns the bytes of a file, and the value that `produce` has returned by their end.
 async fn encode_file<T: Send + 'static, F>(
     key: MasterKey,
-    id: [u8; 16],
+    header: (u8, [u8; 16]),
     is_index: bool,
     produce: impl FnOnce(BackupOutput) -> F + Send + 'static,
 ) -> Result<(Body, oneshot::Receiver<T>), ApiError>
@@ -365,7 +375,7 @@ where
 {
     let (sender, receiver) = oneshot::channel();
     let encode = move |body| async move {
-        let mut output = BackupOutput::start(&key, id, body);
+        let mut output = BackupOutput::start(&key, header, body);
         output.write_entry(&Entry::StoreFile { is_index }).await?;
         let (mut output, value) = produce(output).await?;
         _ = sender.send(value);

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use sealdex_api::UpdateResponse;
-use sealdex_client::{Body, DocumentRole, SearchRequest, build_member_query};
+use sealdex_client::{Body, Document, DocumentRole, SearchRequest, build_member_query};
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_WARNING;
 use sha2::{Digest, Sha256};
@@ -50,11 +50,11 @@ impl ContainerUpload {
     }
 
     /// Fails if the file lacks or changes a held member of the container that it replaces. Records in
-    /// `body` that it does not.
+    /// `document` that it does not.
     pub async fn check_replacement(
         &self,
         context: &RequestContext,
-        body: &mut Body,
+        Document { keywords, body, .. }: &mut Document,
     ) -> Result<(), ApiError> {
         let (state, restriction) = (&*context.state, &context.caller.restriction);
         let client = &state.client;
@@ -79,7 +79,9 @@ impl ContainerUpload {
         let members = summarize_members(state, file, self.expands_attachments).await?;
         let is_extension = stored.get_role() == DocumentRole::Container { has_content: false }
             || Some(self.hash_prefix(context, stored.content_length).await?) == stored.content_hash;
-        client.check_surviving_members(&self.id, members, is_extension, restriction).await?;
+        client
+            .check_surviving_members(&stored, (members, keywords), is_extension, restriction)
+            .await?;
         stored.content_hash.into_iter().for_each(|hash| body.mark_as_successor(hash, is_extension));
         Ok(())
     }

@@ -6,7 +6,7 @@ use sealdex_scheme::keys::MasterKey;
 
 use crate::backup::base::BackupBase;
 use crate::backup::format::{
-    BASE_KEY_ERROR, BackupReader, ChainPosition, Entry, VersionHash, build_error,
+    BASE_KEY_ERROR, BackupReader, ChainPosition, Entry, VersionHash, build_error, choose_format,
 };
 use crate::backup::output::{
     BackupOutput, DocumentReads, get_unix_microseconds, start_document_reads,
@@ -100,7 +100,11 @@ async fn stream_backup(
     }
     let user = context.get_user_share();
     let produce = async move |writer: BodyWriter| {
-        let mut output = BackupOutput::start(&master_key, rand::random(), writer);
+        let mut output = BackupOutput::start(
+            &master_key,
+            (choose_format(&state.client), rand::random()),
+            writer,
+        );
         output.write_settings((&state, &user), position, snapshot).await?;
         while let Some((document, Some(planned))) = scan.next_document().await? {
             let PlannedDocument { version, body, change } = planned;

@@ -5,7 +5,7 @@ use std::io::Write;
 use axum::extract::Request;
 use base64::prelude::BASE64_STANDARD;
 use base64::write::EncoderWriter;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use sealdex_api::DocumentLine;
 use sealdex_client::{BodyKind, Client, ContentAccess, DocumentRole, StoredDocument};
 
@@ -46,8 +46,12 @@ pub(crate) async fn export_documents(
         while let Some((document, content)) = scan.next_document().await? {
             if let Some(content) = content {
                 let access = client.decide_content_access(&document, &restriction).await?;
-                if matches!(access, ContentAccess::Allowed | ContentAccess::Deleted) {
+                if access == ContentAccess::Allowed {
                     write_line(&mut writer, &document, content).await?;
+                } else if access == ContentAccess::Deleted {
+                    let (document, content) =
+                        (document.remove_container_content(), stream::empty());
+                    write_line(&mut writer, &document, content.boxed()).await?;
                 }
             } else {
                 // An export must not omit a document that may turn out to be allowed.

@@ -54,7 +54,7 @@ pub(crate) async fn put_document(
         (build_document(id, put.keywords, put.text), None)
     };
     if let Some(container) = &container {
-        Box::pin(container.check_replacement(context, &mut document.body)).await?;
+        Box::pin(container.check_replacement(context, &mut document)).await?;
         entry.iter().for_each(|entry| document.body.apply_copy_rules(entry.is_sync));
     }
     let version = match entry {

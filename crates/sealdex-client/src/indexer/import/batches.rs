@@ -153,6 +153,12 @@ impl BatchImporter {
         Ok(())
     }
 
+    async fn remove_deleted_contents(&self, batch: &mut PreparedBatch) -> Result<bool> {
+        let puts = batch.operations.iter_mut();
+        let puts = puts.filter_map(|put| Some((put.get_hash(), put.record.as_mut()?)));
+        self.import.remove_deleted_contents(puts.collect()).await
+    }
+
     /// Commits those `operations` that are not done, and whose documents are not to be omitted.
     async fn commit_operations(
         &self,
@@ -176,7 +182,8 @@ impl BatchImporter {
         self.client.redate_imported_records(puts)?;
         let is_imported = !self.import.is_plain_batch();
         all.operations.iter_mut().for_each(|put| put.is_imported = is_imported);
-        let all = Arc::new(all);
+        self.remove_deleted_contents(&mut all).await?;
+        let mut all = Arc::new(all);
         iter_puts(&all).for_each(|(_, line)| self.import.containers.lock().add_line(line));
         self.client.check_imported_members(iter_puts(&all).as_slice()).await?;
         let mut plan = plan_batch(&self.import, &part, &all).await?;
@@ -212,9 +219,10 @@ impl BatchImporter {
             };
             let has_lost_step =
                 matches!(error, Error::Superseded) && self.import.is_outdated(&plan);
+            let has_lost_content = self.remove_deleted_contents(Arc::make_mut(&mut all)).await?;
             let previous =
                 std::mem::replace(&mut plan, plan_batch(&self.import, &part, &all).await?);
-            if !has_lost_step && plan.omitted == previous.omitted {
+            if !has_lost_step && !has_lost_content && plan.omitted == previous.omitted {
                 return Err(error);
             }
         }

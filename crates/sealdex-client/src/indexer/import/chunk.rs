@@ -135,21 +135,24 @@ impl Chunk {
         }
         let catalog = self.indexer.load_latest_catalog().await?;
         let lines = records.clone();
+        let hashed = records.iter_mut().map(|new| (new.hash, &mut new.record));
+        self.import.remove_deleted_contents(hashed.collect()).await?;
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&catalog, &mut records).await?;
         }
         let job = (self.import.owner, self.import.list_hold_exemptions());
-        let copy = self.import.client.copy_imported_records(&mut records, job, is_last_attempt);
+        let client = &self.import.client;
+        let protected = label_keeper.as_ref().map(LabelKeeper::get_protected_labels);
+        let copy = client.copy_imported_records(&mut records, job, protected, is_last_attempt);
         let CopiedPart { containers, skipped, missing_labels, mut busy_ids } =
             Box::pin(copy).await?;
         // The last attempt excludes label changes, and the earlier ones have made these.
-        if let Some(source) = self.import.kept_labels.get()
+        if let Some(protected) = protected
             && busy_ids.is_empty()
             && !missing_labels.is_empty()
             && !is_last_attempt
         {
-            let (client, protected) = (&self.import.client, source()?.selection);
-            busy_ids = Box::pin(client.add_protected_labels(missing_labels, &protected)).await?;
+            busy_ids = Box::pin(client.add_protected_labels(missing_labels, protected)).await?;
         }
         if !busy_ids.is_empty() {
             return Ok(busy_ids);

@@ -23,7 +23,7 @@ use crate::holds::HoldTable;
 use crate::jobs::ConcurrentWrites;
 use crate::read::TailLookup;
 use crate::record::Record;
-use crate::record::relation::{IS_CONTAINER, IS_DELETED, IS_UNEXPANDED};
+use crate::record::relation::IS_DELETED;
 use crate::snapshot::{CatalogView, HashedRecord};
 use crate::update::hash_document;
 use crate::{Client, ContentCheck, Document, Error, HoldExemption, Job, JobKind, NextStep, Result};
@@ -147,13 +147,8 @@ impl ImportJob {
         let hash = self.client.0.cluster.keys.hash_document_id(id.as_bytes());
         if self.get_writes().has_earlier_conditional_write(hash) {
             let (record, holds) = (encode_record()?, self.load_holds()?);
-            self.get_writes()
-                .list_replaced(
-                    [(hash, &record)].into_iter(),
-                    &Default::default(),
-                    (&holds, &Default::default()),
-                )
-                .await?;
+            let records = [(hash, &record)].into_iter();
+            self.get_writes().list_replaced(records, &Default::default(), &holds).await?;
         }
         Ok(())
     }
@@ -176,12 +171,8 @@ impl ImportJob {
         let new_count = (records.clone().count() - omitted.len()) as u64;
         if !self.is_plain_batch() {
             self.forget_overwritten_writes(records.clone().map(|(hash, _)| hash)).await?;
-            let kept = self.list_kept_containers(records.clone().map(|(_, record)| record)).await?;
-            omitted.extend(
-                self.get_writes()
-                    .list_replaced(records, &part.line_versions, (holds, &kept))
-                    .await?,
-            );
+            let replaced = self.get_writes().list_replaced(records, &part.line_versions, holds);
+            omitted.extend(replaced.await?);
         }
         omitted.extend(&part.skipped);
         omitted.sort_unstable();
@@ -200,6 +191,8 @@ impl ImportJob {
         self.fence.is_atomic.load(Relaxed) && !self.has_parent
     }
 
+    /// A bulk import passes no seal, so only the absence of a document shows that no earlier request has
+    /// stored it since a write. If it exists, storing the next line revives nothing.
     async fn forget_overwritten_writes(
         &self,
         hashes: impl Iterator<Item = DocumentHash>,
@@ -223,20 +216,21 @@ impl ImportJob {
         Ok(())
     }
 
-    /// Returns the containers of `records` that were written before this attempt, and not deleted.
-    async fn list_kept_containers<'a>(
+    /// Removes the bytes from the containers among `lines` of which a member has been deleted since the
+    /// job began, which orders the import before that deletion. Returns whether there were any.
+    pub(super) async fn remove_deleted_contents(
         &self,
-        records: impl Iterator<Item = &'a Record>,
-    ) -> Result<HashSet<DocumentHash>> {
-        let (keys, mut kept) = (&self.client.0.cluster.keys, HashSet::default());
-        for hashes in
-            self.get_writes().list_rewritten_containers(records).chunks(MAX_BATCH_OPERATIONS)
-        {
-            let stored =
-                self.client.read_marked_records(hashes, &[IS_CONTAINER, IS_UNEXPANDED]).await?;
-            kept.extend(stored.iter().map(|record| keys.hash_document_id(record.get_header().id)));
+        mut lines: Vec<(DocumentHash, &mut Record)>,
+    ) -> Result<bool> {
+        if self.is_plain_batch() {
+            return Ok(false);
         }
-        Ok(kept)
+        let (holds, records) =
+            (self.load_holds()?, lines.iter().map(|(hash, line)| (*hash, &**line)));
+        let hashes = self.get_writes().list_deleted_contents(records, &holds).await?;
+        lines.retain(|(hash, line)| hashes.contains(hash) && line.has_split_content());
+        lines.iter_mut().for_each(|(_, line)| **line = line.delete_container_content());
+        Ok(!lines.is_empty())
     }
 
     /// Whether the job has had another step since `plan` was made.

@@ -136,6 +136,11 @@ impl LabelKeeper {
         }
     }
 
+    /// Returns the protected labels as of the last comparison.
+    pub(super) fn get_protected_labels(&self) -> &LabelSelection {
+        &self.labels
+    }
+
     /// Adds to the ascending `records` the protected labels of their versions in `catalog`.
     pub(super) async fn add_labels(
         &mut self,

@@ -42,7 +42,7 @@ const MAX_STREAMED_CONTENTS: usize = 64;
 /// Documents that are validated, tokenized and compressed. Several threads can each fill one in parallel.
 #[derive(Default)]
 pub struct EncodedDocuments {
-    records: Vec<Record>,
+    pub(crate) records: Vec<Record>,
     /// For each record, those of its contents that are too large to stay in it.
     contents: Vec<Option<InlineContents>>,
     /// One hash for each document.

@@ -14,8 +14,8 @@ use super::arguments::{
 };
 use crate::containers::matter::Matter;
 use crate::containers::model::{
-    CONTAINER_COUNT, Caller, ContainerIndex, Hold, Label, Labels, MESSAGE_COUNT, Messages, Model,
-    set_label,
+    CONTAINER_COUNT, Caller, Container, ContainerIndex, Label, Labels, MESSAGE_COUNT, Messages,
+    Model, set_label,
 };
 use crate::containers::operation::{Operation, Reply};
 use crate::gateway_client::GatewayClient;
@@ -34,14 +34,9 @@ pub(super) fn generate_upload(
 ) -> Option<Box<dyn Operation>> {
     let (caller, index) = (choose_caller(generator), choose_container(model, generator));
     let message_count = generator.random_range(4..=usize::from(MESSAGE_COUNT));
-    let mut file =
-        Messages::from_iter((0..MESSAGE_COUNT).choose_multiple(generator, message_count));
+    let file = Messages::from_iter((0..MESSAGE_COUNT).choose_multiple(generator, message_count));
     let mut labels = model.containers.get(&index).map(|old| old.labels.clone()).unwrap_or_default();
     set_label(&mut labels, choose_label(caller, generator), generator.random());
-    // A label reaches the members before the split, so the hold would keep those that the file lacks.
-    if model.hold == Some(Hold::Tag) && labels.contains(&Label::Tag) {
-        file.extend(0..MESSAGE_COUNT);
-    }
     Some(Box::new(Upload { caller, index, file, labels }))
 }
 
@@ -60,11 +55,13 @@ impl Operation for Upload {
     fn apply_to_model(&self, model: &mut Model) -> Reply {
         let container = model.containers.entry(self.index).or_default();
         let old = container.clone();
-        container.members.retain(|message, _| self.file.contains(message));
         for labels in container.members.values_mut() {
             labels.retain(|label| self.labels.contains(label) || !old.labels.contains(label));
             labels.extend(self.labels.difference(&old.labels));
         }
+        // A label reaches the members before the split, so a hold on it keeps those that the file lacks.
+        let labeled = container.members.clone();
+        container.members.retain(|message, _| self.file.contains(message));
         for &message in self.file.difference(&old.deleted) {
             container.members.entry(message).or_insert_with(|| self.labels.clone());
         }
@@ -72,7 +69,9 @@ impl Operation for Upload {
         container.has_bytes =
             self.file.is_disjoint(&old.deleted) || container.has_held_document(model.hold);
         let is_allowed = old.is_accessible(self.caller) && self.caller.may_access(&self.labels);
-        match is_allowed && !old.loses_held_document(container, model.hold) {
+        let labeled = Container { members: labeled, ..container.clone() };
+        let loses_held_document = |old: &Container| old.loses_held_document(container, model.hold);
+        match is_allowed && !loses_held_document(&old) && !loses_held_document(&labeled) {
             true => Reply::Applied,
             false => Reply::Refused,
         }
