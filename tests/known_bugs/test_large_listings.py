@@ -2,10 +2,9 @@
 
 import zipfile
 
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
 
 
-@known_bug("large-listing-stores-member-copy-first")
 def test_edit_with_the_bytes_of_a_new_walled_member_gets_its_label(cluster, directory, walled_key):
     drive = write_file(directory / "drive/open/memo.txt", "draft").parent.parent
     write_file(drive / "acme/first.txt", "engagement")

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
 
 
 @pytest.fixture
@@ -50,7 +50,6 @@ def test_merged_directory_gives_no_label_to_the_files_of_its_target(cluster, dir
     check_behavior(not cluster.search_ids("salaries team:intake"), "the file has the label")
 
 
-@known_bug("vanished-rule-is-not-required")
 def test_file_that_failed_for_a_vanished_rule_fails_again(cluster, drive):
     (drive / "intake/acme").rename(drive / "acme")
     (drive / "forms/letter.txt").rename(drive / "acme/letter.txt")
@@ -60,7 +59,6 @@ def test_file_that_failed_for_a_vanished_rule_fails_again(cluster, drive):
     check_behavior(not cluster.search_ids("strategy -client:acme"), "the file lacks the label")
 
 
-@known_bug("vanished-rule-is-not-required")
 def test_vanished_rule_is_required_under_an_outer_rule(cluster, drive):
     write_file(drive / "active/readme.txt", "readme")
     cluster.run_cli("add", drive / "active", "--keyword=status:active")
@@ -70,10 +68,7 @@ def test_vanished_rule_is_required_under_an_outer_rule(cluster, drive):
     check_behavior(not cluster.search_ids("strategy -client:acme"), "the file lacks the label")
 
 
-@pytest.mark.parametrize(
-    "is_emptied",
-    [False, pytest.param(True, marks=known_bug("closed-matter-blocks-new-directories"))],
-)
+@pytest.mark.parametrize("is_emptied", [False, True])
 def test_directory_whose_documents_were_deleted_blocks_no_later_directory(
     cluster, drive, is_emptied
 ):
@@ -102,7 +97,6 @@ def test_mailbox_with_the_message_of_an_emptied_one_gets_none_of_its_labels(clus
     check_behavior(not cluster.search_ids("message7 custodian:ann"), "the message has the label")
 
 
-@known_bug("shared-content-moves-labels")
 def test_file_that_is_edited_to_the_former_text_of_another_gets_no_label(cluster, directory):
     drive = directory / "drive"
     acme_path = write_file(drive / "acme.txt", "call the court")

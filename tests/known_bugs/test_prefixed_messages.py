@@ -1,7 +1,7 @@
 """Copies of a message that have bytes before its first header."""
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
 
 MESSAGE = (
     b"From: a@a.example\nTo: b@b.example\nMessage-ID: <1@a.example>\n"
@@ -9,7 +9,6 @@ MESSAGE = (
 )
 
 
-@known_bug("prefixed-message-is-not-a-copy")
 @pytest.mark.parametrize("name", ["copy.eml", "copy.emlx"])
 def test_copy_with_a_prefix_inherits_the_wall(cluster, directory, walled_key, name):
     prefix = {"copy.eml": b"\xef\xbb\xbf", "copy.emlx": b"%d\n" % len(MESSAGE)}[name]

@@ -39,7 +39,6 @@ def test_grown_mailbox_keeps_a_folder_label_that_a_user_gave(cluster, directory)
     check_behavior("folder:exhibits" in labels, labels)
 
 
-@known_bug("renumbered-member-regains-removed-label")
 def test_renumbered_member_does_not_regain_a_removed_label(cluster, directory):
     path = directory / "a.zip"
     add_archive(cluster, path, {"1.txt": "rebate", "2.txt": "lunch"}, "--keyword=matter:1")
@@ -82,7 +81,6 @@ def test_message_of_a_renamed_mailbox_keeps_its_walled_folder(cluster):
     check_behavior(not visible_ids, visible_ids)
 
 
-@known_bug("copy-of-unverified-member-escapes-wall")
 def test_copy_of_an_edited_walled_member_is_restricted(cluster, directory, walled_key):
     path = directory / "first/a.zip"
     add_archive(cluster, path, {"a.txt": "rebate", "b.txt": "lunch"})
@@ -95,7 +93,6 @@ def test_copy_of_an_edited_walled_member_is_restricted(cluster, directory, walle
     check_behavior(not visible_ids, visible_ids)
 
 
-@known_bug("label-removal-ends-inheritance")
 def test_copy_inherits_while_all_stored_equals_are_walled(cluster, directory, walled_key):
     paths = [directory / name / "a.zip" for name in ["first", "second", "third"]]
     add_archive(cluster, paths[0], {"a.txt": "rebate", "b.txt": "lunch"}, "--keyword=client:acme")

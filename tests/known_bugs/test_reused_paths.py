@@ -13,7 +13,6 @@ def drive(cluster, directory):
     return directory / "drive"
 
 
-@known_bug("reused-path-counts-as-an-edit")
 def test_inserted_file_gets_no_label_of_the_file_that_had_its_name(cluster, drive):
     (drive / "open/exhibit-1.txt").rename(drive / "open/exhibit-2.txt")
     write_file(drive / "open/exhibit-1.txt", "index")
@@ -30,7 +29,6 @@ def test_file_that_leaves_the_given_directory_keeps_its_label(cluster, drive):
     check_behavior(cluster.search_ids("settlement client:acme"), "the moved file lacks it")
 
 
-@known_bug("reused-path-counts-as-an-edit")
 def test_deleted_file_that_is_edited_behind_its_copy_stays_deleted(cluster, drive):
     path = drive / "open/exhibit-1.txt"
     cluster.run_cli("delete", path)

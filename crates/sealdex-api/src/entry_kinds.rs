@@ -38,3 +38,15 @@ impl EntryKind {
         }
     }
 }
+
+/// Converts the hash of a label into that which a member's entry has for `unverified LABEL`, and back.
+/// It keeps the bits of the label's name.
+pub fn toggle_unverified(label_hash: u64) -> u64 {
+    label_hash ^ 1 << 47
+}
+
+/// Whether a document whose labels have `label_hashes` has the label of `recorded_hash`, verified or not.
+pub fn has_label_hash(label_hashes: &[u64], recorded_hash: u64) -> bool {
+    label_hashes.contains(&recorded_hash)
+        || label_hashes.contains(&toggle_unverified(recorded_hash))
+}

@@ -15,7 +15,7 @@ Proof is an equal birth time with equal bytes, bytes that no other file has, all
 | Histories with equal observations | Outcome | Cost |
 |---|---|---|
 | An edited move, and an unrelated file with a removed one's name and birth time | The file fails if it would get a label that no rule gives it. Content is replaced only with `--delete` | A decision for each labeled file that is edited and moved on one day. Without `--delete`, a duplicate |
-| A save with a backup, and an insertion | The new file keeps its path's labels, and the rest of the chain keeps only its own | [Still open](../../bugs/open/reused-path-counts-as-an-edit.md) for the first file |
+| A save with a backup, and an insertion | The new file keeps its path's labels if the former one is named like a backup. Otherwise both fail | A decision if the former file has a label that no rule gives |
 | Edits, and a mount point whose files were all recreated | Plain files are replaced, and return with their labels. A new mailbox with none of the stored messages counts as a vanished file | A decision if such a mailbox is alone in its directory |
 | A rename across volumes, and a directory from a template outside the drive | Equal files move. [No rule follows](rules-follow-markers.md), and an edited file is a pair without proof | A decision if the directory had a rule |
 | A replacement with other bytes, and a deletion followed by a put | The tombstone stays | The file needs `add FILE` |

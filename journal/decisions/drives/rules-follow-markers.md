@@ -12,7 +12,7 @@ files had moved there. So an empty directory lost its rule, and a directory that
 | The new path has a rule of another directory | Its files fail until an admin removes one rule |
 | The new path is the old one of such a refused rename | Its files fail without that advice, because the rule is still needed |
 | All birth times differ | No rule follows. The files fail until the directory has a rule |
-| A directory with a protected rule is missing | New directories without a rule of their own need its labels |
+| A directory with a protected rule is missing | [Its candidates](vanished-rules.md) need its labels |
 
 The rule at the old path stays, so an entry under `left-rules:` records that its directory has left. The same entry is written when
 a complete listing finds a directory with documents gone and no new one, so that a closed matter blocks no later night. Earlier

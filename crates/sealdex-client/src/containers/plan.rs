@@ -160,7 +160,8 @@ fn describe_member(
         folder_labels: folders.cloned().collect(),
         has_own_label: own_labels.iter().any(|label| !is_in_mailbox || !is_folder_label(label)),
         own_labels,
-        has_protection: count_protections(record) > count_protections(template),
+        has_protection: count_protections(record) > count_protections(template)
+            || !template.subtract_labels(record).is_empty(),
     };
     let has_container_name = matches!((record.get_kind(), template.get_kind()),
         (BodyKind::File { name, .. }, BodyKind::File { name: container_name, .. })

@@ -56,21 +56,20 @@ impl Client {
         // A user who deletes a container deletes each of its members.
         let follow_container = matches!(dependency, Dependency::Analysis)
             && !records.values().any(Record::is_deleted_by_user);
-        if iter_changed_members(records, operations, follow_container).next().is_some() {
+        if iter_changed_members(records, operations).next().is_some() {
             // An import stores members without their history.
-            let changes = iter_changed_members(records, operations, follow_container);
+            let changes = iter_changed_members(records, operations);
             let imported = changes.filter(|(old, _)| old.is_none() && !follow_container);
             let mut containers =
                 self.load_container_labels(imported.flat_map(|(_, new)| new).collect()).await?;
             let written = operations.iter().flat_map(|operation| &operation.record);
             let written = written.filter(|record| record.get_role().keeps_members());
             containers.extend(written.map(describe_container));
-            let spreads_own_labels = self.has_cluster_version(Version::V11);
+            let has_version_11 = self.has_cluster_version(Version::V11);
             let writer: RowWriter = Arc::new(move |view, records, operations| {
-                let mut entries = MemberEntryWriter::new(view, spreads_own_labels);
-                for change in iter_changed_members(records, operations, follow_container) {
-                    entries.add_change(change, follow_container, &containers);
-                }
+                let mut entries = MemberEntryWriter::new(view, has_version_11);
+                let changes = Vec::from_iter(iter_changed_members(records, operations));
+                entries.add_changes(&changes, follow_container, &containers);
                 Ok(entries.into_rows())
             });
             rows.extend(self.run_row_writer(&writer, records, operations).await?);

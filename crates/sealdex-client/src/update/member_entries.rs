@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use sealdex_api::{
     CONTAINER_LABELS_ID, CUSTODIAN_FIELD, ContentDigest, EntryKey, FileState, FileStatus,
-    PathDigest, hash_label, hash_labels, hash_text,
+    PathDigest, hash_label, hash_labels, hash_text, toggle_unverified,
 };
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use sealdex_text::UNVERIFIED_PREFIX;
@@ -17,12 +17,16 @@ use crate::file_entry::{
     StoredEntry, digest_deletion_path, digest_member_path, encode_path_prefix, invert_digest,
 };
 use crate::record::Record;
-use crate::record::relation::{IS_CONTAINER, IS_UNEXPANDED, MEMBER_SEPARATOR, Role};
+use crate::record::relation::{FamilyRole, IS_CONTAINER, IS_UNEXPANDED, MEMBER_SEPARATOR, Role};
 use crate::snapshot::{LoggedOperation, Row, RowView};
 use crate::{Client, Result};
 
 /// Equal members spread their own labels over this many entries, so that their changes seldom conflict.
 const OWN_ENTRY_COUNT: u64 = 256;
+/// The `id_hash` of the entry with the labels that several equal members have had.
+const SHARED_LABELS_ID: u64 = 3;
+/// That entry has their hashes with these bits inverted, so that no reader takes them for labels.
+const SHARED_LABEL_MASK: u64 = 1 << 46;
 
 /// A member's old and new record, of which at least one exists.
 type MemberChange<'a> = (Option<&'a Record>, Option<&'a Record>);
@@ -35,19 +39,17 @@ pub(crate) fn has_member_entries(record: &Record) -> bool {
     matches!(record.get_role(), Role::Member { is_unread: false, .. })
 }
 
-/// Iterates over the members whose labels or bytes `operations` change, and over those that they
-/// delete unless they only `follow_container`.
+/// Iterates over the members that `operations` add or remove, or whose labels or bytes they change.
 pub(super) fn iter_changed_members<'a>(
     records: &'a Records,
     operations: &'a [LoggedOperation],
-    follow_container: bool,
 ) -> impl Iterator<Item = MemberChange<'a>> {
     let changes = operations.iter().map(|next| {
         let old = records.get(&next.get_hash()).filter(|old| has_member_entries(old));
         (old, next.record.as_ref())
     });
     changes.filter(move |&change| match change {
-        (old, None) => old.is_some() && !follow_container,
+        (old, None) => old.is_some(),
         (_, Some(new)) if !has_member_entries(new) => false,
         (None, Some(_)) => true,
         (Some(old), Some(new)) => {
@@ -87,49 +89,77 @@ pub(super) fn describe_container(container: &Record) -> (String, BTreeSet<String
 /// their entries. That with the `id_hash` [`CONTAINER_LABELS_ID`] has the labels from containers.
 /// The others have those that requests have given to a member itself, and that with 0 also has the
 /// ID and all labels of each deleted one.
+///
+/// The removal of a label from one member ends its inheritance from all equal ones. If another one has
+/// had it too, that lasts only until a member leaves, and copies then inherit it as an unverified one.
 pub(crate) struct MemberEntryWriter<'a> {
     view: &'a RowView,
-    /// Whether own labels may use other entries than 0, which cluster version 10 misreads.
-    spreads_own_labels: bool,
+    /// Cluster version 10 knows only the entries 0 and [`CONTAINER_LABELS_ID`], and no unverified label.
+    has_version_11: bool,
     /// Each entry with whether it has changed.
     entries: BTreeMap<PathDigest, Vec<(StoredEntry, bool)>>,
 }
 
 impl<'a> MemberEntryWriter<'a> {
-    pub fn new(view: &'a RowView, spreads_own_labels: bool) -> Self {
-        Self { view, spreads_own_labels, entries: BTreeMap::new() }
+    pub fn new(view: &'a RowView, has_version_11: bool) -> Self {
+        Self { view, has_version_11, entries: BTreeMap::new() }
     }
 
-    /// Records one result of [`iter_changed_members`].
-    pub(super) fn add_change(
+    /// Records the results of [`iter_changed_members`] for one update. If they only `follow_container`,
+    /// no request has chosen them, and a removal is no deletion.
+    pub(super) fn add_changes(
         &mut self,
-        change: MemberChange,
+        changes: &[MemberChange],
         follow_container: bool,
         containers: &ContainerLabels,
     ) {
-        match change {
-            (None, None) => {}
-            (Some(old), None) => {
-                let mut hashes = hash_own(old, |_| true);
-                hashes.insert(hash_deleted_id(old));
-                self.add_labels(old, 0, &hashes, true);
-                self.add_deleted_bytes(old);
+        let (mut removed_contents, mut added_contents) = (HashSet::default(), HashSet::default());
+        for &(old, new) in changes {
+            let [old_content, new_content] = [old, new].map(|own| own?.get_content_hash());
+            if old_content != new_content {
+                removed_contents.extend(old_content);
+                added_contents.extend(new_content);
             }
-            (None, Some(new)) if !follow_container => self.add_copied_member(new, containers),
-            (old, Some(new)) => {
+        }
+        // A member that moves is removed and added, and is no further holder of its labels.
+        let moved_contents: HashSet<_> = &removed_contents & &added_contents;
+        let is_moved = |member: &Record| {
+            member.get_content_hash().is_some_and(|hash| moved_contents.contains(&hash))
+        };
+        for &(old, new) in changes {
+            let has_same_content =
+                old.and_then(Record::get_content_hash) == new.and_then(Record::get_content_hash);
+            if let Some(old) = old.filter(|old| !has_same_content && !is_moved(old)) {
+                self.restore_shared_labels(old);
+            }
+            let old_hashes = old.map(|old| self.hash_own(old, |_| true)).unwrap_or_default();
+            let Some(new) = new else {
+                if let Some(old) = old.filter(|_| !follow_container) {
+                    let hashes = &old_hashes | &BTreeSet::from([hash_deleted_id(old)]);
+                    self.add_labels(old, 0, &hashes, true);
+                    self.add_deleted_bytes(old);
+                }
+                continue;
+            };
+            let new_hashes = self.hash_own(new, |_| true);
+            let added_hashes = &new_hashes - &old_hashes;
+            if !is_moved(new) {
+                self.mark_shared_labels(
+                    new,
+                    if has_same_content { &added_hashes } else { &new_hashes },
+                );
+            }
+            if old.is_some() || follow_container {
                 if old.is_none() {
                     self.end_deletion(new);
                 }
-                let old_hashes = old.map(|old| hash_own(old, |_| true)).unwrap_or_default();
-                let new_hashes = hash_own(new, |_| true);
                 let id_hash =
                     if follow_container { CONTAINER_LABELS_ID } else { self.get_own_id(new) };
-                self.add_labels(new, id_hash, &(&new_hashes - &old_hashes), false);
-                // One removal ends the inheritance from all equal members.
+                self.add_labels(new, id_hash, &added_hashes, false);
                 self.remove_labels(new, &(&old_hashes - &new_hashes));
-                if old.is_some_and(|old| old.get_content_hash() != new.get_content_hash()) {
-                    self.add_copied_member(new, containers);
-                }
+            }
+            if !has_same_content && (old.is_some() || !follow_container) {
+                self.add_copied_member(new, containers);
             }
         }
     }
@@ -143,10 +173,8 @@ impl<'a> MemberEntryWriter<'a> {
             Some(labels) => !labels.contains(label),
             None => label.split(':').next() != Some(CUSTODIAN_FIELD),
         };
-        let (all, own) = (hash_own(member, |_| true), hash_own(member, is_own));
-        let Some((key, entries)) = self.load_entries(member) else { return };
-        let equal = entries.iter().filter(|(entry, _)| entry.key.content == key.content);
-        let recorded = BTreeSet::from_iter(equal.flat_map(|(entry, _)| entry.label_hashes.clone()));
+        let (all, own) = (self.hash_own(member, |_| true), self.hash_own(member, is_own));
+        let recorded = self.list_recorded_hashes(member, |_| true);
         self.add_labels(member, self.get_own_id(member), &(&own - &recorded), false);
         self.add_labels(member, CONTAINER_LABELS_ID, &(&(&all - &own) - &recorded), false);
     }
@@ -170,7 +198,7 @@ impl<'a> MemberEntryWriter<'a> {
     }
 
     fn get_own_id(&self, member: &Record) -> u64 {
-        match self.spreads_own_labels {
+        match self.has_version_11 {
             true => 2 * (hash_text(&member.get_id()) % OWN_ENTRY_COUNT),
             false => 0,
         }
@@ -190,6 +218,54 @@ impl<'a> MemberEntryWriter<'a> {
             rows.map(|row| (StoredEntry::from_row(&row), false)).collect()
         });
         Some((EntryKey { path, content: ContentDigest::from_sha256(&sha256), id_hash: 0 }, entries))
+    }
+
+    /// Returns the hashes in those entries with the bytes of `member` whose `id_hash` is selected.
+    fn list_recorded_hashes(
+        &mut self,
+        member: &Record,
+        is_selected: impl Fn(u64) -> bool,
+    ) -> BTreeSet<u64> {
+        let Some((key, entries)) = self.load_entries(member) else { return BTreeSet::new() };
+        let equal = entries
+            .iter()
+            .map(|(entry, _)| entry)
+            .filter(|entry| entry.key.content == key.content && is_selected(entry.key.id_hash));
+        equal.flat_map(|entry| entry.label_hashes.clone()).collect()
+    }
+
+    /// Marks those of `added_hashes`, which `member` gets, that an equal member has recorded.
+    fn mark_shared_labels(&mut self, member: &Record, added_hashes: &BTreeSet<u64>) {
+        let verified = &hash_verified(member, |_| true) & added_hashes;
+        if self.has_version_11 && !verified.is_empty() {
+            let shared = &verified & &self.list_recorded_hashes(member, |_| true);
+            let marks = BTreeSet::from_iter(shared.iter().map(|hash| hash ^ SHARED_LABEL_MASK));
+            self.add_labels(member, SHARED_LABELS_ID, &marks, false);
+        }
+    }
+
+    /// Records again the shared labels of the leaving `member` that a removal has ended.
+    fn restore_shared_labels(&mut self, member: &Record) {
+        let marks = self.list_recorded_hashes(member, |id_hash| id_hash == SHARED_LABELS_ID);
+        let shared = BTreeSet::from_iter(marks.iter().map(|mark| mark ^ SHARED_LABEL_MASK));
+        let removed = &shared - &self.list_recorded_hashes(member, |_| true);
+        let unverified = BTreeSet::from_iter(removed.into_iter().map(toggle_unverified));
+        self.add_labels(member, CONTAINER_LABELS_ID, &unverified, false);
+    }
+
+    /// Hashes the selected labels of `member`. The unverified ones of an attachment are those of its
+    /// message, and would spread to every message with the same logo.
+    fn hash_own(&self, member: &Record, is_selected: impl Fn(&str) -> bool) -> BTreeSet<u64> {
+        let mut hashes = hash_verified(member, &is_selected);
+        let family_role = member.get_relation().and_then(|relation| relation.family_role);
+        if self.has_version_11 && family_role != Some(FamilyRole::Attachment) {
+            let labels = member.list_labels().into_iter().filter(|label| is_selected(label));
+            let unverified = labels.filter_map(|label| label.strip_prefix(UNVERIFIED_PREFIX));
+            // Each copy is in a folder of its own.
+            let unverified = unverified.filter(|label| !label.starts_with(FOLDER_PREFIX));
+            hashes.extend(hash_labels(unverified).into_iter().map(toggle_unverified));
+        }
+        hashes
     }
 
     fn add_labels(
@@ -245,9 +321,8 @@ fn hash_deleted_id(member: &Record) -> u64 {
     hash_label(&format!("DELETED:{}", member.get_id()))
 }
 
-/// Hashes the selected labels of `member`, except the unverified ones: a copy would inherit the
-/// label itself, which grants access. It derives its own.
-fn hash_own(member: &Record, is_selected: impl Fn(&str) -> bool) -> BTreeSet<u64> {
+/// Hashes the selected labels of `member`, except the unverified ones, which grant no access.
+fn hash_verified(member: &Record, is_selected: impl Fn(&str) -> bool) -> BTreeSet<u64> {
     let mut labels = member.list_labels();
     let unverified = BTreeSet::from_iter(
         labels.iter().filter_map(|label| label.strip_prefix(UNVERIFIED_PREFIX)),
@@ -280,8 +355,8 @@ mod tests {
         };
         let (_servers, client) = start_cluster(1).await;
         let view = client.load_rows().await.unwrap();
-        for (spreads_own_labels, row_count) in [(false, 1), (true, 3)] {
-            let mut entries = MemberEntryWriter::new(&view, spreads_own_labels);
+        for (has_version_11, row_count) in [(false, 1), (true, 3)] {
+            let mut entries = MemberEntryWriter::new(&view, has_version_11);
             for key in ["a", "b", "c"] {
                 entries.add_copied_member(
                     &encode_member(key, vec![format!("tag:{key}")]),

@@ -7,8 +7,10 @@ use sealdex_text::DuplicateKey;
 use super::envelope::unescape_sender;
 use super::headers::{find_header_date, split_headers};
 use super::outlook::{PROPERTIES_STREAM, RECIPIENT_TYPE, TIME, convert_file_time, find_number};
+use super::strip_emlx_framing;
 use crate::format::Format;
 use crate::mail_syntax::{get_header_name, split_lines, strip_envelope};
+use crate::plain_text::normalize_lines;
 use crate::storage::Storages;
 
 /// With the body, these identify a message. Mail programs rewrite others, such as `Status`.
@@ -70,10 +72,20 @@ pub(crate) fn hash_delivery(header_bytes: &[u8], body: &[u8]) -> blake3::Hash {
     hash_message(headers.into_iter().map(|(_, name, value)| (name, value)), body)
 }
 
+/// Returns the MIME message that the extraction reads in `bytes`, unless that is all of them: it may
+/// have a byte order mark, be in UTF-16, or have the framing of an EMLX file.
+pub(crate) fn unwrap_message(bytes: &[u8], format: Format) -> Option<Vec<u8>> {
+    let is_mime = matches!(format, Format::Email | Format::EmailOrMbox);
+    let normalized = normalize_lines(is_mime.then_some(bytes)?).ok()?;
+    let message = strip_emlx_framing(normalized.trim_ascii_start());
+    (message != bytes.trim_ascii_start()).then(|| message.to_vec())
+}
+
 /// Returns the key of all deliveries of the message in `bytes`, or `None` if only equal bytes are a copy.
 pub(crate) fn compute_duplicate_key(bytes: &[u8], format: Format) -> Option<DuplicateKey> {
     let hash = match format {
-        Format::Email | Format::EmailOrMbox => hash_mime_message(bytes)?,
+        Format::Email | Format::EmailOrMbox => hash_mime_message(bytes)
+            .or_else(|| hash_mime_message(&unwrap_message(bytes, format)?))?,
         Format::Compound => hash_outlook_message(bytes)?,
         _ => return None,
     };
@@ -85,7 +97,9 @@ pub(crate) fn compute_duplicate_key(bytes: &[u8], format: Format) -> Option<Dupl
 pub(crate) fn compute_version_key(bytes: &[u8], format: Format) -> Option<DuplicateKey> {
     let (mut id, date) = match format {
         Format::Email | Format::EmailOrMbox => {
-            let (header_bytes, _) = split_headers(strip_envelope(bytes).1);
+            let message = unwrap_message(bytes, format);
+            let (header_bytes, _) =
+                split_headers(strip_envelope(message.as_deref().unwrap_or(bytes)).1);
             let (_, id) = list_headers(header_bytes, get_field_name)
                 .into_iter()
                 .find(|(name, _)| name == "message-id")?;
@@ -247,6 +261,24 @@ mod tests {
                 let copy = message.replace(old, new);
                 assert_eq!(compute_key(&copy) == compute_key(&message), is_duplicate, "{copy}");
             }
+        }
+    }
+
+    #[test]
+    fn wrapped_message_has_the_keys_of_the_plain_one() {
+        let message = "Message-ID: <1@a>\nFrom: a@a\nDate: 4 Mar 2031 10:00 +0000\n\nyes\n";
+        let compute_keys = |bytes: &[u8]| {
+            (compute_duplicate_key(bytes, Format::Email), compute_version_key(bytes, Format::Email))
+        };
+        let expected = compute_keys(message.as_bytes());
+        assert!(expected.0.is_some() && expected.1.is_some());
+        let with_mark = format!("\u{feff}{message}");
+        for wrapped in [
+            with_mark.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            with_mark.into_bytes(),
+            format!("{}  \n{message}<?xml?><plist></plist>\n", message.len()).into_bytes(),
+        ] {
+            assert_eq!(compute_keys(&wrapped), expected, "{wrapped:?}");
         }
     }
 

@@ -22,7 +22,7 @@ use crate::limits::{
 };
 use crate::mail::body::list_uuencoded_files;
 use crate::mail::headers::{decode_headers, parse_headers, split_headers};
-use crate::mail::identity::{compute_duplicate_key, compute_version_key};
+use crate::mail::identity::{compute_duplicate_key, compute_version_key, unwrap_message};
 use crate::mail::mime::{decode_body, find_parts, get_default_type, get_media_type, get_parameter};
 use crate::mail::outlook::ATTACHED_BYTES_STREAM;
 use crate::mail_syntax::{has_mail_headers, strip_envelope};
@@ -86,6 +86,16 @@ impl Fingerprints {
         Self::compute_with_family(path, bytes, family)
     }
 
+    /// Adds the fingerprints of `message`, which is the result of [`unwrap_message`].
+    fn add_unwrapped_message(&mut self, path: &str, message: &[u8]) {
+        self.content_hashes.push(hash_bytes(message));
+        if let Some((remainder, attachments)) = split_attachments(message) {
+            let family_hash = FamilyHash::compute(path, &remainder, &attachments);
+            self.content_hashes.push(hash_bytes(&remainder));
+            self.message_keys.push(family_hash.derive_duplicate_key(""));
+        }
+    }
+
     /// Like [`Self::compute`]. `family` has the bytes without the attachments, if there are any.
     pub(super) fn compute_with_family(
         path: &str,
@@ -102,6 +112,9 @@ impl Fingerprints {
         if let Some((remainder, family_hash)) = family {
             fingerprints.content_hashes.push(hash_bytes(remainder));
             fingerprints.message_keys.push(family_hash.derive_duplicate_key(""));
+        }
+        if let Some(message) = unwrap_message(bytes, format) {
+            fingerprints.add_unwrapped_message(path, &message);
         }
         fingerprints
     }
@@ -162,7 +175,10 @@ impl PartFinder {
             return;
         }
         self.depth += 1;
-        _ = match Format::detect(bytes, name) {
+        let format = Format::detect(bytes, name);
+        let message = unwrap_message(bytes, format);
+        let bytes = message.as_deref().unwrap_or(bytes);
+        _ = match format {
             // Outlook keeps all of a signed message in an attachment that has only MIME headers.
             format
                 if format.is_textual()

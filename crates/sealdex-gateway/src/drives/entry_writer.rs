@@ -3,7 +3,7 @@
 
 use sealdex_api::{
     CommitEntriesBody, ContentDigest, EntryKey, EntryOperation, FileEntry, FileQuery, FileStatus,
-    hash_labels,
+    has_label_hash, hash_labels,
 };
 use sealdex_client::{Body, Document, EntryAttribute, FilePut, RecordedFile, StoredFile};
 use sealdex_text::normalize_keyword;
@@ -212,7 +212,7 @@ async fn check_hidden_labels(
 fn list_unmatched(evidence: &Evidence, file: &FileQuery, hashes: &[u64]) -> Vec<RecordedFile> {
     let list_missing = |entry: &FileEntry| {
         let mut missing = evidence.protected.select_hashes(&entry.label_hashes);
-        missing.retain(|hash| !hashes.contains(hash));
+        missing.retain(|&hash| !has_label_hash(hashes, hash));
         missing
     };
     let mut unmatched = evidence.list_by_path(file);

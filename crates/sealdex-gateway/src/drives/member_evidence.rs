@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use sealdex_api::{ContentDigest, EntryKind, FileEntry, FileStatus, hash_labels};
+use sealdex_api::{ContentDigest, EntryKind, FileEntry, FileStatus, has_label_hash, hash_labels};
 use sealdex_client::{Client, QUARANTINE_LABEL, StoredDocument, build_unverified_label};
 use sealdex_extract::Fingerprints;
+use sealdex_text::UNVERIFIED_PREFIX;
 
 use super::evidence::{EMPTY_FILE_SHA256, Evidence};
 use super::protected_hashes::ProtectedHashes;
@@ -30,7 +31,7 @@ pub(crate) struct MemberOrigin {
     pub has_deleted_part: bool,
     /// The protected labels of equal documents.
     pub protected_labels: BTreeSet<String>,
-    /// Those of other versions, and of the files that remain in it.
+    /// Those of other versions and of the files that remain in it, and the unverified ones of equal documents.
     pub unverified_labels: BTreeSet<String>,
 }
 
@@ -137,13 +138,17 @@ impl MemberEvidence {
         let describe_origin = |(own, parts): &(Fingerprints, Vec<Fingerprints>)| {
             let [equal, versions] = &matches[own];
             let others = parts.iter().flat_map(|part| &matches[part]).chain([versions]);
-            let other_labels =
-                others.clone().flat_map(|found| found.labels.difference(&equal.labels));
+            let mut protected_labels = equal.labels.clone();
+            protected_labels.retain(|label| !label.starts_with(UNVERIFIED_PREFIX));
+            let all_labels = others.clone().chain([equal]).flat_map(|found| &found.labels);
+            let other_labels = all_labels
+                .map(|label| label.strip_prefix(UNVERIFIED_PREFIX).unwrap_or(label).to_owned())
+                .filter(|label| !protected_labels.contains(label));
             MemberOrigin {
                 is_deleted: equal.is_deleted,
                 has_deleted_part: others.clone().any(|found| found.is_deleted),
-                protected_labels: equal.labels.clone(),
-                unverified_labels: other_labels.cloned().collect(),
+                unverified_labels: other_labels.collect(),
+                protected_labels,
             }
         };
         Ok(files.iter().map(describe_origin).collect())
@@ -221,7 +226,8 @@ impl MemberEvidence {
                 EntryKind::File | EntryKind::Upload => hashes.extend(unreplaced),
             }
         }
-        hashes.retain(|hash| !self.container_hashes.contains(hash));
+        hashes.retain(|&hash| !has_label_hash(&self.container_hashes, hash));
+        container_hashes.retain(|&hash| !has_label_hash(&self.container_hashes, hash));
         // A hash in a period or a range does not give its label.
         let find_label = |hash| protected.find_label(hash).map_or(QUARANTINE_LABEL, String::as_str);
         let [labels, others] = [hashes, container_hashes].map(|hashes| {

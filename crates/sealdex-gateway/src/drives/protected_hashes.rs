@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 
-use sealdex_api::{LABEL_MARKER, ProtectedLabel, decode_day_hash, hash_label, hash_labels};
-use sealdex_client::QUARANTINE_LABEL;
+use sealdex_api::{
+    LABEL_MARKER, ProtectedLabel, decode_day_hash, hash_label, hash_labels, toggle_unverified,
+};
+use sealdex_client::{QUARANTINE_LABEL, build_unverified_label};
 use sealdex_text::LabelSelection;
 use sealdex_text::term::is_internal;
 
@@ -14,7 +16,15 @@ pub(crate) struct ProtectedHashes {
 
 impl ProtectedHashes {
     pub fn new(mut selection: LabelSelection) -> Self {
-        let terms = selection.terms.iter().map(|term| (hash_label(term), term.clone())).collect();
+        let mut terms = HashMap::new();
+        for term in &selection.terms {
+            let unverified = match is_internal(term.as_bytes()) {
+                true => QUARANTINE_LABEL.to_owned(),
+                false => build_unverified_label(term),
+            };
+            let hash = hash_label(term);
+            terms.extend([(hash, term.clone()), (toggle_unverified(hash), unverified)]);
+        }
         // No earlier release has had this label.
         selection.terms.remove(QUARANTINE_LABEL);
         Self { selection, terms }
@@ -22,8 +32,8 @@ impl ProtectedHashes {
 
     pub fn select_hashes(&self, hashes: &[u64]) -> Vec<u64> {
         let is_protected = |hash: &u64| {
-            self.terms.contains_key(hash)
-                || decode_day_hash(*hash).is_some_and(|day| self.selection.contains_day(day))
+            let day = decode_day_hash(*hash).or(decode_day_hash(toggle_unverified(*hash)));
+            self.terms.contains_key(hash) || day.is_some_and(|day| self.selection.contains_day(day))
         };
         let selected = Vec::from_iter(hashes.iter().copied().filter(is_protected));
         // The labels that an earlier release did not record may include a protected one.

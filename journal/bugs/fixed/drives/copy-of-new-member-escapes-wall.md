@@ -11,6 +11,6 @@ plans again only those that now lack a protected label. Planning all of them aga
 that the first uploads had changed.
 
 **Limits.** A listing of over 30,000 new files plans the containers in its first partitions, which reads the start of each file
-once more. There, a copy is still stored first if it is an edit, has the name or the bytes of a known file, or is an archive itself.
+once more. Some copies [were still stored first](large-listing-stores-member-copy-first.md) there.
 
 **Test.** `copy_of_a_member_of_a_new_walled_archive_gets_its_label` in `crates/sealdex/tests/cli/sync_presence.rs`.

@@ -75,7 +75,8 @@ pub(in crate::containers) struct StoredVersion {
     pub folder_labels: Vec<String>,
     /// Whether one of them does not follow from the file.
     pub has_own_label: bool,
-    /// Whether it has an inherited wall or a kept hold that its container lacks.
+    /// Whether it has an inherited wall or a kept hold that its container lacks, or lacks a label
+    /// of that, which may grant access. Only its ID carries those.
     pub has_protection: bool,
 }
 

@@ -57,6 +57,8 @@ pub(super) struct Differences {
     pub displaced_markers: Vec<DisplacedMarker>,
     /// The states that unchanged files get unless their directories are lost.
     pub confirmations: Vec<(EntryKey, FileState)>,
+    /// Those of the unchanged files with a new birth time. The former one is evidence until the plan.
+    pub recreated_files: Vec<(EntryKey, FileState)>,
     pub trees: Vec<ListedTree>,
     /// By the sources of the given directories, the protected labels that the files around them have.
     pub surrounding_labels: HashMap<String, Vec<String>>,
@@ -255,8 +257,13 @@ impl Comparison {
             if *has_document {
                 (state.status, outcome) = (FileStatus::Present, Outcome::Unchanged);
             }
-            if state != *recorded {
-                records.push(EntryOperation::Record { key: key.clone(), state });
+            let mut early_state = state;
+            if ![0, birth_time].contains(&recorded.birth_time) {
+                self.differences.recreated_files.push((key.clone(), state));
+                early_state.birth_time = recorded.birth_time;
+            }
+            if early_state != *recorded {
+                records.push(EntryOperation::Record { key: key.clone(), state: early_state });
             }
             let listing_depth = update_depth(Some(recorded), &current, true);
             if listing_depth != state.listing_depth {

@@ -53,12 +53,13 @@ struct Executor<'a, 'b> {
 }
 
 /// Returns the status of each file. A conflict is a failure unless `may_retry`. `file_count`
-/// includes the other plans of the listing.
+/// includes the other plans of the listing, whose protected containers `store_containers` uploads.
 pub(super) async fn execute_plan(
     session: &mut Session<'_>,
     plan: &Plan<'_>,
     may_retry: bool,
     file_count: usize,
+    store_containers: impl AsyncFnOnce(&mut Session<'_>) -> Result<()>,
 ) -> Result<Vec<Status>> {
     let files = &plan.files[..];
     let mut statuses = vec![Status::Pending; files.len()];
@@ -80,6 +81,7 @@ pub(super) async fn execute_plan(
     for unit in executor.group_files() {
         units.extend(executor.divide_unit(unit).await?);
     }
+    let mut store_containers = Some(store_containers);
     while !units.is_empty() {
         let ready;
         (ready, units) = units.into_iter().partition::<Vec<_>, _>(|unit| executor.is_ready(unit));
@@ -91,7 +93,14 @@ pub(super) async fn execute_plan(
             }
             break;
         }
-        executor.send_units(ready).await?;
+        let uploads = executor.send_units(ready).await?;
+        if let Some(store_containers) = store_containers.take() {
+            store_containers(executor.session).await?;
+        }
+        executor.send_uploads(uploads).await?;
+    }
+    if let Some(store_containers) = store_containers {
+        store_containers(executor.session).await?;
     }
     let Executor { session, statuses, .. } = executor;
     let failed = files.iter().zip(&statuses).filter(|(_, status)| **status == Status::Failed);
@@ -154,9 +163,10 @@ impl Executor<'_, '_> {
         self.get_prerequisite(unit).is_none_or(|index| self.statuses[index] != Status::Pending)
     }
 
-    /// Sends edits, then moves, then new files. After an interruption, the moved files of a
-    /// directory are thus what its new files are compared with.
-    async fn send_units(&mut self, units: Vec<Unit>) -> Result<()> {
+    /// Sends edits, then moves, then new protected containers. After an interruption, the moved files
+    /// of a directory are thus what its new files are compared with. Returns the edits that must follow
+    /// new containers, and the other new files.
+    async fn send_units(&mut self, units: Vec<Unit>) -> Result<[Vec<usize>; 2]> {
         let (mut edits, mut commits, mut additions) = (Vec::new(), Vec::new(), Vec::new());
         for unit in units {
             let prerequisite = self.get_prerequisite(&unit);
@@ -188,12 +198,16 @@ impl Executor<'_, '_> {
         let (edited_containers, mut edits) = self.separate_containers(edits).await?;
         let (new_containers, additions) = self.separate_containers(additions).await?;
         self.session.has_new_members |= self.upload_files(edited_containers).await?;
-        if new_containers.is_empty() {
+        if new_containers.is_empty() && self.file_count == self.files.len() {
             let edits = self.defer_member_copies(std::mem::take(&mut edits)).await?;
             self.upload_files(edits).await?;
         }
         self.commit_units(commits).await?;
         self.session.has_new_members |= self.upload_files(new_containers).await?;
+        Ok([edits, additions])
+    }
+
+    async fn send_uploads(&mut self, [edits, additions]: [Vec<usize>; 2]) -> Result<()> {
         let edits = self.defer_member_copies(edits).await?;
         self.upload_files(edits).await?;
         let additions = self.defer_member_copies(additions).await?;

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use sealdex_api::{
-    ContentDigest, EntryDocument, LABEL_MARKER, PathDigest, ProtectedLabel, decode_day_hash,
-    hash_label, hash_labels, is_label_replaced,
+    ContentDigest, DirectoryRule, EntryDocument, LABEL_MARKER, PathDigest, ProtectedLabel,
+    decode_day_hash, has_label_hash, hash_label, hash_labels, is_label_replaced,
 };
 use sealdex_text::DocumentDate;
 
@@ -35,6 +35,8 @@ pub(super) struct LabelChoice {
     former_files: Vec<FormerFile>,
     /// Like `requirements`, but a rule for its directory lifts them, so no failure records them.
     rule_requirements: Vec<(ProtectedLabel, String)>,
+    /// A rule that gives one of those, and whose directory has vanished.
+    vanished_rule_id: Option<String>,
 }
 
 struct FormerFile {
@@ -99,12 +101,15 @@ impl LabelChoice {
                 format!("{command} if it is an edited version of {id:?}, or else ")
             },
         ));
-        let hint = match former_commands.is_empty() && self.depends_on_vanished_files() {
-            true => {
-                "; if it is a vanished file, pass --moved-from ID instead, which keeps all its labels"
-            }
-            false => "",
-        };
+        let mut hint = String::new();
+        if former_commands.is_empty() && self.depends_on_vanished_files() {
+            hint += "; if it is a vanished file, pass --moved-from ID instead, which keeps all its labels";
+        }
+        if let Some(id) = &self.vanished_rule_id {
+            hint += &format!(
+                "; if the directory of the rule {id} was removed, an admin runs `sealdex rule remove {id}`"
+            );
+        }
         Some(format!(
             "it would lack the walled or held label {label}, which {evidence}; run \
              {former_commands}{}, or {} if that does not apply{hint}",
@@ -214,7 +219,6 @@ impl LabelChooser<'_> {
         let Relations { evidence, matching, .. } = self.relations;
         let (changed, policy) = (&evidence.files[index], self.policies[index]);
         // A document that has gone elsewhere leaves its labels only to a new file, as after a rotation.
-        let is_paired = matching.origins[index].get_entry().is_some();
         let is_unrelated = |own: usize| match matching.has_other_origin(index) {
             true => self.relations.may_have_moved(own) && evidence.entries[own].has_left(),
             false => matching.is_renamed(own),
@@ -244,10 +248,14 @@ impl LabelChooser<'_> {
             let required = policy.required_labels.iter().map(name_label);
             choice.require_labels(required, "all files of its nearest directory have");
         }
-        if own_document.is_none() && !is_paired {
-            let labels = policy.vanished_rule_labels.iter();
-            let requirements = labels.map(|(label, clause)| (name_label(label), clause.clone()));
-            choice.rule_requirements.extend(requirements);
+        let is_renamed =
+            matching.origins[index].get_entry().is_some_and(|old| matching.is_renamed(old));
+        for rule in policy.vanished_rules.iter().filter(|_| own_document.is_none() && !is_renamed) {
+            let DirectoryRule { id, directory, keywords, .. } = rule;
+            let clause = format!("the rule {id} of the vanished directory {directory:?} gives");
+            let labels = keywords.iter().map(|label| (name_label(label), clause.clone()));
+            choice.rule_requirements.extend(labels);
+            choice.vanished_rule_id.get_or_insert_with(|| id.clone());
         }
         for (_, entry) in evidence.iter_path_entries(&changed.file) {
             let mut labels = self.list_protected(entry);
@@ -505,7 +513,7 @@ fn restore_name(label: &ProtectedLabel) -> ProtectedLabel {
 /// Whether one of `labels` is `protected`, or a variant of it.
 fn has_label(labels: &[String], protected: &ProtectedLabel) -> bool {
     protected.name.as_ref().is_some_and(|name| labels.contains(name))
-        || hash_labels(labels).contains(&protected.hash)
+        || has_label_hash(&hash_labels(labels), protected.hash)
 }
 
 /// Whether `given` has a label with the name of `label` that its holder, whose labels have

@@ -45,7 +45,7 @@ pub(super) struct Matching {
     pub successors: HashMap<usize, usize>,
     /// Each precedes those under it.
     pub renames: Vec<Rename>,
-    /// The paired files that may as well be unrelated to the missing file of their entry's document.
+    /// The paired files that may as well be unrelated to the file of their entry's document.
     pub guesses: HashSet<usize>,
     /// The entries whose successors have the same path under a renamed directory.
     renamed_entries: HashSet<usize>,
@@ -390,7 +390,19 @@ impl<'a> Matcher<'a> {
                 entry.presence == Presence::Missing
                     && file.state.modification_time != entry.state.modification_time
             } else {
-                entry.presence == Presence::Missing && self.present_contents.contains(&file.content)
+                let occupant = self.matching.get_occupant(entry_index);
+                match occupant.filter(|&own| self.matching.origins[own] == Origin::Own) {
+                    // A move keeps that time. Any file can be edited to the former text of another.
+                    Some(own) => {
+                        !has_modification_time(file, entry)
+                            && !is_named_after(file, self.get_file(own))
+                            && !is_container(entry)
+                    }
+                    None => {
+                        entry.presence == Presence::Missing
+                            && self.present_contents.contains(&file.content)
+                    }
+                }
             };
             if is_guess && entry.document.is_some() && !file.has_birth_time(&entry.state) {
                 self.matching.guesses.insert(index);
@@ -582,16 +594,26 @@ pub(super) fn has_modification_time(file: &LocalFile, entry: &KnownEntry) -> boo
     file.state.modification_time == entry.state.modification_time || entry.state.is_unlisted()
 }
 
-/// Whether `file` is in the directory of `original`, and its name contains that one's stem.
-fn is_named_after(file: &LocalFile, original: &LocalFile) -> bool {
-    let names = file.path.file_name().zip(original.path.file_stem());
+/// Whether `file` is in the directory of `original`, and its name has the words and numbers of that
+/// one's stem, as that of a backup does.
+pub(super) fn is_named_after(file: &LocalFile, original: &LocalFile) -> bool {
+    let Some((name, stem)) = file.path.file_name().zip(original.path.file_stem()) else {
+        return false;
+    };
+    let (name, stem) = (name.to_string_lossy(), stem.to_string_lossy());
+    let is_joined = |left: &str, right: &str| {
+        left.chars().next_back().zip(right.chars().next()).is_some_and(|(left, right)| {
+            left.is_numeric() && right.is_numeric() || left.is_lowercase() && right.is_lowercase()
+        })
+    };
     file.path.parent() == original.path.parent()
-        && names
-            .is_some_and(|(name, stem)| name.to_string_lossy().contains(&*stem.to_string_lossy()))
+        && name.match_indices(&*stem).any(|(offset, _)| {
+            !is_joined(&name[..offset], &stem) && !is_joined(&stem, &name[offset + stem.len()..])
+        })
 }
 
 /// Whether both birth times are known, and differ.
-fn has_other_birth_time(file: &LocalFile, entry: &KnownEntry) -> bool {
+pub(super) fn has_other_birth_time(file: &LocalFile, entry: &KnownEntry) -> bool {
     file.state.birth_time != 0 && entry.state.birth_time != 0 && !file.has_birth_time(&entry.state)
 }
 

@@ -5,7 +5,7 @@
 //! | Find the source of each directory | `marker`, `registry`, `id_prefix`, `positions`, `registration`, `unmarked_drives` |
 //! | Join the files with their entries, and keep the differences | `walker`, `differences` |
 //! | Get the entries that bear on those | `evidence`, `claims`, `presence`, `prober`, `mailboxes` |
-//! | Get the labels of their directories | `rules`, `rule_moves`, `policies` |
+//! | Get the labels of their directories | `rules`, `rule_moves`, `vanished_rules`, `policies` |
 //! | Keep the files that no entry bears on in a temporary file | `unrelated_files`, `spool` |
 //! | Decide, without I/O | `matching`, `overlap`, `relations`, `actions`, `labels`, `plan` |
 //! | Fail the files for which a wrong guess would do harm | `invariants`, `safety` |
@@ -57,6 +57,7 @@ mod upload_batch;
 mod upload_progress;
 mod upload_queue;
 mod vanished;
+mod vanished_rules;
 mod walker;
 
 use std::collections::BTreeSet;

@@ -1,5 +1,6 @@
 //! One listing of the given paths, with all its decisions and updates except deletions.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use anyhow::{Result, ensure};
@@ -20,7 +21,7 @@ use super::prober::{PathKind, Prober};
 use super::relations::Relations;
 use super::session::Session;
 use super::siblings::SiblingLabels;
-use super::unrelated_files::UnrelatedFiles;
+use super::unrelated_files::{PartitionContext, PartitionOutcome, Phase, UnrelatedFiles};
 use super::vanished::VanishedFiles;
 use super::walker::{GivenPath, find_differences, list_further_files, may_be_container};
 
@@ -47,9 +48,14 @@ pub(super) async fn run_pass(
     }
     if session.options.sync && !session.options.dry_run {
         let confirmations = differences.confirmations.into_iter().filter(|(key, _)| {
-            !differences.is_incomplete && lost_directories.find_directory(&key.path).is_none()
+            !differences.is_incomplete
+                && lost_directories.find_directory(&key.path).is_none()
+                && !session.rule_moves.vanished_rules.is_in_candidate(&key.path)
         });
-        let records = confirmations.map(|(key, state)| EntryOperation::Record { key, state });
+        // The last record of a key applies.
+        let states =
+            BTreeMap::from_iter(differences.recreated_files.into_iter().chain(confirmations));
+        let records = states.into_iter().map(|(key, state)| EntryOperation::Record { key, state });
         vanished.records.extend(records);
         commit_records(session.gateway, &std::mem::take(&mut vanished.records)).await?;
     }
@@ -135,10 +141,21 @@ async fn apply_differences(
     let plan = planner.build_plan(&policies);
     session.has_new_members = false;
     let file_count = plan.files.len() + partitions.count_files();
-    let statuses = execute_plan(session, &plan, attempt < MAX_ATTEMPTS, file_count).await?;
-    partitions
-        .store_files(session, (&chooser, &plan.requirements), differences, lost_directories)
-        .await?;
+    let context = PartitionContext {
+        related: &chooser,
+        requirements: &plan.requirements,
+        differences,
+        lost_directories,
+    };
+    let mut outcome = PartitionOutcome::default();
+    let store_containers = async |session: &mut Session<'_>| {
+        partitions.store_files(session, context, Phase::ProtectedContainers, &mut outcome).await
+    };
+    let statuses =
+        execute_plan(session, &plan, attempt < MAX_ATTEMPTS, file_count, store_containers).await?;
+    partitions.store_files(session, context, Phase::OtherFiles, &mut outcome).await?;
+    differences.depends_on_vanished_files |= outcome.depends_on_vanished_files;
+    outcome.conflicted_files.into_iter().for_each(|file| differences.add_file(file));
 
     let select_files = |selected: &'static [Status]| {
         let files = plan.files.iter().zip(&statuses);

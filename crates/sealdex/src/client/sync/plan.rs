@@ -108,8 +108,10 @@ impl<'a> Planner<'a, '_> {
                 let file = &files[index].file;
                 let mut failure_record = self.record_refusal(index, &action, &choice);
                 records.extend(failure_record.take_if(|_| action.is_failure()));
-                let request =
-                    self.build_request(index, action, choice.labels, blocked[index], &renamed);
+                let is_decided =
+                    policies[index].vanished_rules.is_empty() || options.allow_missing_labels;
+                let flags = (blocked[index], is_decided);
+                let request = self.build_request(index, action, choice.labels, flags, &renamed);
                 FilePlan { file, request, prerequisite: prerequisites[index], failure_record }
             });
         Plan { files: plans.collect(), records, depends_on_vanished_files, requirements }
@@ -216,12 +218,13 @@ impl<'a> Planner<'a, '_> {
         (prerequisites, blocked)
     }
 
+    /// Unless `is_decided`, the file's directory may be a vanished one, and must stay new.
     fn build_request(
         &self,
         index: usize,
         action: Action,
         labels: Vec<String>,
-        is_blocked: bool,
+        (is_blocked, is_decided): (bool, bool),
         renamed_directories: &HashMap<PathDigest, PathDigest>,
     ) -> Request {
         let ActionChooser { relations, options, .. } = self.chooser;
@@ -229,6 +232,7 @@ impl<'a> Planner<'a, '_> {
         let file = &changed.file;
         let own_entry = changed.own_entry.map(|own| &relations.evidence.entries[own]);
         let is_confirmed = !self.is_restricted
+            && is_decided
             && self.lost_directories.find_directory(&file.path_digest).is_none();
         let recorded =
             own_entry.or(relations.evidence.find_own_tombstone(file).map(|(_, own)| own));

@@ -9,6 +9,7 @@ use sealdex_api::{is_label_replaced, iter_source_directories};
 use super::differences::Differences;
 use super::evidence::Evidence;
 use super::positions::Position;
+use super::prober::Prober;
 use super::rules::{DirectoryPolicy, extend_labels};
 use super::session::Session;
 
@@ -21,7 +22,8 @@ pub(super) async fn fetch_policies<'a>(
 ) -> Result<Vec<Option<Rc<DirectoryPolicy>>>> {
     let sources = directories.clone().flat_map(Position::iter_sources);
     let labels = session.rules.fetch_labels(sources, true).await?;
-    let build_policy = |directory: &Position| {
+    let prober = &mut Prober::new(&session.registry);
+    let mut build_policy = |directory: &Position| {
         let mut policy = session.rules.build_policy(directory, &labels)?;
         if let Some(siblings) = differences.sibling_labels.get(&directory.source) {
             extend_labels(&mut policy.required_labels, &evidence.list_common_labels(siblings));
@@ -33,7 +35,10 @@ pub(super) async fn fetch_policies<'a>(
             extend_labels(&mut policy.required_labels, required);
         }
         let context = (&session.rules, &differences.new_directories);
-        session.rule_moves.extend_policy(&mut policy, directory, context);
+        let vanished_rules = &session.rule_moves.vanished_rules;
+        policy.vanished_rules =
+            vanished_rules.list_required_rules((directory, &policy.labels), context, prober);
+        policy.conflict = session.rule_moves.find_directory_conflict(directory);
         Some(Rc::new(policy))
     };
     let mut policies = HashMap::new();

@@ -3,7 +3,7 @@
 //! An entry with the bytes or the birth time of a changed file is present only if a probe after the
 //! listing finds its file. The listing itself proves nothing: the file may have moved meanwhile.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use sealdex_api::{ContentDigest, EntryDocument, EntryKey, FileEntry, PathDigest};
@@ -28,6 +28,8 @@ pub(super) struct ProbeResults {
     pub failures: BTreeMap<String, String>,
     /// The paths that a changed file has come from, and that have another file which was not read.
     pub reused_paths: BTreeMap<PathDigest, PathBuf>,
+    /// The paths whose files have the bytes of their entries, but another birth time.
+    pub recreated_paths: HashSet<PathDigest>,
 }
 
 pub(super) struct PresenceFinder<'a> {
@@ -114,7 +116,10 @@ impl<'a> PresenceFinder<'a> {
                         }
                         Presence::Overwritten
                     }
-                    presence => presence,
+                    presence => {
+                        self.results.recreated_paths.insert(key.path.clone());
+                        presence
+                    }
                 }
             }
         }

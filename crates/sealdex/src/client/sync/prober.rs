@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use sealdex_api::{PathDigest, digest_path, hash_text};
 
@@ -69,6 +71,27 @@ impl Prober {
     pub fn probe_birth_time(&mut self, path_digest: &[u64]) -> Option<u64> {
         let metadata = self.find_path(path_digest).ok()?.metadata().ok()?;
         Some(build_file_state(&metadata, 0).birth_time)
+    }
+
+    /// Returns when the directory `path_digest`, or a link at that path, was created, in Unix nanoseconds.
+    pub fn probe_creation_time(&mut self, path_digest: &[u64]) -> Option<u64> {
+        let path = self.find_path(path_digest).ok()?;
+        let [target, link] = [path.metadata(), path.symlink_metadata()]
+            .map(|metadata| metadata.ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok());
+        target?.min(link?).as_nanos().try_into().ok()
+    }
+
+    /// Returns a time of the file system at which the missing `path_digest` had left, in Unix nanoseconds.
+    pub fn probe_removal_time(&mut self, path_digest: &[u64]) -> Option<u64> {
+        let mut ancestors = (0..path_digest.len()).rev().map(|length| &path_digest[..length]);
+        let parent = ancestors.find(|path| self.probe_path(path) == PathKind::Directory)?;
+        let metadata = self.find_path(parent).ok()?.metadata().ok()?;
+        metadata
+            .ctime()
+            .checked_mul(1_000_000_000)?
+            .checked_add(metadata.ctime_nsec())?
+            .try_into()
+            .ok()
     }
 
     /// Whether the directory `path_digest` is gone, or has left a link to its new path.

@@ -45,7 +45,7 @@ impl<'a> Relations<'a> {
         };
         let new_paths = index_renames(&matching.renames);
         let files = evidence.files.iter().map(|changed| &changed.file);
-        let births: HashSet<_> =
+        let birth_times: HashMap<_, _> =
             files.map(|file| (&file.path_digest, file.state.birth_time)).collect();
         for (index, entry) in evidence.entries.iter().enumerate() {
             relations.by_content.entry(entry.key.content).or_default().push(index);
@@ -72,9 +72,16 @@ impl<'a> Relations<'a> {
                     relations.vanished_archives.push(index);
                 }
             }
-            if entry.presence != Presence::Present
+            // A copy can have taken the path of the file.
+            let has_other_file = match birth_times.get(&entry.path) {
+                Some(&birth_time) => birth_time != entry.state.birth_time,
+                None => {
+                    entry.presence != Presence::Present
+                        || evidence.probe_results.recreated_paths.contains(&entry.path)
+                }
+            };
+            if has_other_file
                 && entry.state.birth_time != 0
-                && !births.contains(&(&entry.path, entry.state.birth_time))
                 && successor.is_none_or(|file| !file.has_birth_time(&entry.state))
             {
                 relations.by_birth_time.entry(entry.state.birth_time).or_default().push(index);

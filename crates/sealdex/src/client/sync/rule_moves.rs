@@ -1,10 +1,9 @@
-//! Decides which rules follow renamed directories, and what the rules that stay behind require.
+//! Decides which rules follow renamed directories.
 //!
 //! A rule follows only a marker or identifying content, and never joins the rule of another directory.
 //! Only an admin removes a rule, so the one at the old path stays, and an entry records that its
 //! directory has *left*.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
@@ -15,11 +14,11 @@ use sealdex_api::{
 
 use super::entries::{EntryCursor, commit_records};
 use super::marker::DisplacedMarker;
-use super::new_directories::NewDirectories;
 use super::positions::Position;
 use super::prober::{PathKind, Prober};
 use super::registry::{Registry, quote_path, quote_word};
-use super::rules::{DirectoryPolicy, Rename, Rules, has_labels, is_equal_rule};
+use super::rules::{Rename, Rules, has_labels, is_equal_rule};
+use super::vanished_rules::VanishedRules;
 
 /// Outside every drive, so that no listing reads these entries.
 const LEFT_RULES_SOURCE: &str = "left-rules:";
@@ -32,19 +31,7 @@ pub(super) struct RuleMoves {
     decided_renames: HashSet<(PathDigest, String)>,
     /// Why the files under a directory fail, by its source.
     conflicts: BTreeMap<String, String>,
-    vanished_rules: Vec<VanishedRule>,
-}
-
-/// A rule with protected labels whose directory is missing, and may have any new name.
-struct VanishedRule {
-    rule: DirectoryRule,
-    protected_labels: Vec<String>,
-    /// All labels that its directory got.
-    labels: Vec<String>,
-    /// The name of the outermost drive that contains it.
-    drive_name: String,
-    /// Whether a new directory of this listing may be its directory.
-    has_candidate: Cell<bool>,
+    pub vanished_rules: VanishedRules,
 }
 
 /// A stored rule, and its copy under the new name of its directory.
@@ -83,7 +70,9 @@ impl RuleMoves {
         let followed = renames
             .into_iter()
             .filter(|rename| rename.is_proven && self.find_conflict(&rename.new_source).is_none());
-        let outer_labels = rules.fetch_protected_labels(followed).await?;
+        let followed = Vec::from_iter(followed);
+        self.vanished_rules.exclude_directories(followed.iter().map(|own| &own.new_source));
+        let outer_labels = rules.fetch_protected_labels(followed.into_iter()).await?;
 
         // After an interruption, a marker must not fetch a rule that has arrived at its old path since.
         let targets = moves.iter().map(|moved| &moved.new.directory).chain(outer_labels.keys());
@@ -102,36 +91,14 @@ impl RuleMoves {
         let left_rules = moves.iter().map(|moved| &moved.old).filter(|rule| has_labels(rule));
         self.record_rules(registry, left_rules, true).await?;
         late_markers.into_iter().try_for_each(|marker| registry.rewrite_marker(marker))?;
-        self.find_vanished_rules(rules, registry, prober).await
+        let left_keys = &self.left_keys;
+        let has_left = |rule: &_| left_keys.iter().any(|keys| keys.contains(&build_left_key(rule)));
+        self.vanished_rules.find_rules((rules, registry), has_left, prober).await
     }
 
-    /// Sets what the renamed and the vanished directories imply for the files of `directory`.
-    pub fn extend_policy(
-        &self,
-        policy: &mut DirectoryPolicy,
-        directory: &Position,
-        (rules, new_directories): (&Rules, &NewDirectories),
-    ) {
-        policy.conflict =
-            directory.iter_sources().find_map(|source| self.find_conflict(source)).cloned();
-        if self.vanished_rules.is_empty()
-            || !new_directories.contains_directory(&digest_path(&directory.source))
-        {
-            return;
-        }
-        for vanished in &self.vanished_rules {
-            let DirectoryRule { id, directory: old_source, .. } = &vanished.rule;
-            if directory.iter_sources().any(|source| source.starts_with(&vanished.drive_name))
-                && policy.labels.iter().all(|label| vanished.labels.contains(label))
-                && !rules.is_public_apart_from(&directory.source, old_source)
-            {
-                vanished.has_candidate.set(true);
-                let clause =
-                    format!("the rule {id} of the vanished directory {old_source:?} gives");
-                let labels = vanished.protected_labels.iter();
-                policy.vanished_rule_labels.extend(labels.map(|own| (own.clone(), clause.clone())));
-            }
-        }
+    /// Returns why the files of `directory` fail, if a rename has led to it.
+    pub fn find_directory_conflict(&self, directory: &Position) -> Option<String> {
+        directory.iter_sources().find_map(|source| self.find_conflict(source)).cloned()
     }
 
     /// Records as left each vanished directory that no new one can be, if `had_documents` holds for its
@@ -141,10 +108,8 @@ impl RuleMoves {
         registry: &Registry<'_>,
         had_documents: impl Fn(&[u64]) -> bool,
     ) -> Result<()> {
-        let settled = self.vanished_rules.iter().filter(|vanished| {
-            !vanished.has_candidate.get() && had_documents(&digest_path(&vanished.rule.directory))
-        });
-        let settled = Vec::from_iter(settled.map(|vanished| vanished.rule.clone()));
+        let mut settled = self.vanished_rules.list_rules_without_candidates();
+        settled.retain(|rule| had_documents(&digest_path(&rule.directory)));
         self.record_rules(registry, settled.iter(), true).await
     }
 
@@ -292,40 +257,6 @@ impl RuleMoves {
         }
         operations.retain(|_| !registry.is_dry_run);
         commit_records(registry.gateway, &operations).await
-    }
-
-    async fn find_vanished_rules(
-        &mut self,
-        rules: &Rules<'_>,
-        registry: &Registry<'_>,
-        prober: &mut Prober,
-    ) -> Result<()> {
-        let missing = Vec::from_iter(rules.list_earlier_rules().iter().filter(|rule| {
-            !rule.keywords.is_empty()
-                && !self.has_left(rule)
-                && prober.is_directory_missing(&digest_path(&rule.directory))
-        }));
-        let protected =
-            rules.select_protected(missing.iter().flat_map(|own| &own.keywords)).await?;
-        let missing = Vec::from_iter(
-            missing
-                .into_iter()
-                .filter(|rule| rule.keywords.iter().any(|own| protected.contains(own))),
-        );
-        let labels = rules.fetch_labels(missing.iter().map(|rule| &rule.directory), false).await?;
-        let describe_rule = |rule: &DirectoryRule| {
-            let protected_labels = rule.keywords.iter().filter(|label| protected.contains(*label));
-            let earlier = self.vanished_rules.iter().find(|earlier| earlier.rule.id == rule.id);
-            Some(VanishedRule {
-                drive_name: registry.iter_enclosing_drives(&rule.directory).last()?.name.clone(),
-                protected_labels: protected_labels.cloned().collect(),
-                labels: labels.get_labels(&rule.directory).to_vec(),
-                has_candidate: earlier.map(|own| own.has_candidate.clone()).unwrap_or_default(),
-                rule: rule.clone(),
-            })
-        };
-        self.vanished_rules = missing.into_iter().filter_map(describe_rule).collect();
-        Ok(())
     }
 }
 

@@ -42,8 +42,8 @@ pub(super) struct DirectoryPolicy {
     pub has_rule: bool,
     /// Why every file fails: the directory was renamed to a path with another directory's rule.
     pub conflict: Option<String>,
-    /// Protected labels that a new file must not lack, each with a clause that says where it was seen.
-    pub vanished_rule_labels: Vec<(String, String)>,
+    /// The rules of the vanished directories that it may be, with the protected labels that `labels` lacks.
+    pub vanished_rules: Vec<DirectoryRule>,
 }
 
 /// `None` if the labels are outside the caller's access.
@@ -129,6 +129,12 @@ impl<'a> Rules<'a> {
     /// Whether the directory `source` has a rule without labels.
     pub fn is_public(&self, source: Option<&String>) -> bool {
         self.stored.iter().any(|rule| !has_labels(rule) && Some(&rule.directory) == source)
+    }
+
+    /// Whether the directory `source` has a rule. If `is_given_rule`, only those of this command count.
+    pub fn has_own_rule(&self, source: &str, is_given_rule: bool) -> bool {
+        let start = if is_given_rule { self.earlier_count } else { 0 };
+        self.stored[start..].iter().any(|rule| rule.directory == source)
     }
 
     /// Whether a rule without labels covers the directory `source`, but not `other_source`.

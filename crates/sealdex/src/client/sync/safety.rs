@@ -16,7 +16,7 @@ use super::invariants::Invariant;
 use super::labels::LabelChoice;
 use super::local_file::LocalFile;
 use super::lost_directories::LostDirectories;
-use super::matching::Origin;
+use super::matching::{Origin, has_other_birth_time, is_named_after};
 use super::options::AddOptions;
 use super::overlap::{Overlap, get_overlap, is_container};
 use super::registry::{quote_path, quote_word};
@@ -44,13 +44,14 @@ impl<'a> PlanCheck<'a> {
     /// Replaces each of `actions` that is not safe by a failure.
     pub fn check_plan(&self, actions: &mut [Action]) {
         // The first failure gives the advice, so those that name another document come first.
-        let checks: [(Invariant, FileCheck<'a>); 8] = [
+        let checks: [(Invariant, FileCheck<'a>); 9] = [
             (Invariant::ContainerMembers, Self::check_container_move),
             (Invariant::ContainerMembers, Self::check_former_containers),
             (Invariant::ContainerMembers, Self::check_overwritten_container),
             (Invariant::LostDirectories, Self::check_lost_directory),
             (Invariant::ContinuedDocuments, Self::check_unread_files),
             (Invariant::ProvenLabels, Self::check_guessed_labels),
+            (Invariant::ProvenLabels, Self::check_reused_path),
             (Invariant::ProvenLabels, Self::check_shared_id),
             (Invariant::ProtectedLabels, Self::check_protected_labels),
         ];
@@ -307,25 +308,65 @@ impl<'a> PlanCheck<'a> {
     fn check_guessed_labels(&self, index: usize, _: &Action) -> Option<String> {
         let Relations { evidence, matching, .. } = self.relations;
         let origin = matching.origins[index].get_entry();
-        let document = evidence.get_document(origin.filter(|_| matching.guesses.contains(&index))?);
+        let origin = origin.filter(|_| matching.guesses.contains(&index))?;
+        let (entry, document) = (&evidence.entries[origin], evidence.get_document(origin));
         let ChangedFile { file, own_entry } = &evidence.files[index];
         let own_entry = own_entry.filter(|&own| !matching.is_moving(own));
         let equal_entries = self.relations.iter_equal_entries(file).map(|(_, entry)| entry);
         let originals = equal_entries.filter(|entry| !entry.has_left());
         let originals = Vec::from_iter(originals.filter_map(|entry| entry.document.as_ref()));
+        // Any copy inherits these.
+        let is_inherited = |label: &String| {
+            originals.is_empty()
+                && file.get_content_identity() == Some(entry.key.content)
+                && entry.protected_labels.iter().any(|own| own.name.as_ref() == Some(label))
+        };
         let label = self.choices[index].labels.iter().find(|label| {
             document.keywords.contains(label)
+                && !is_inherited(label)
                 && !self.policies[index].labels.contains(label)
                 && own_entry.is_none_or(|own| !evidence.get_document(own).keywords.contains(label))
                 && (originals.is_empty()
                     || originals.iter().any(|original| !original.keywords.contains(label)))
         })?;
+        let adjective = if entry.presence == Presence::Missing { "vanished" } else { "former" };
         Some(format!(
-            "it may be the vanished {:?}, or another file that must not get the label {label}; run \
+            "it may be the {adjective} {:?}, or another file that must not get the label {label}; run \
              {} if it is that file, or else {}",
             document.id,
             self.format_move_command(index, document),
             self.format_command(file, " --allow-missing-labels")
+        ))
+    }
+
+    /// A file that takes the path of a moved one is its next version only if that one is named like a
+    /// backup. The moved file fails too, because the next run could not tell that it has left.
+    fn check_reused_path(&self, index: usize, _: &Action) -> Option<String> {
+        let Relations { evidence, matching, .. } = self.relations;
+        let Origin::Copied(origin) = matching.origins[index] else { return None };
+        let occupant =
+            matching.get_occupant(origin).filter(|&own| !matching.has_other_origin(own))?;
+        let (entry, document) = (&evidence.entries[origin], evidence.get_document(origin));
+        let (file, new_file) = (self.get_file(index), self.get_file(occupant));
+        let is_copy = has_other_birth_time(file, entry)
+            || new_file.has_birth_time(&entry.state) && !file.has_birth_time(&entry.state);
+        if is_copy || file.length == 0 || is_named_after(file, new_file) {
+            return None;
+        }
+        let labels = self.choices[occupant].labels.iter().filter(|label| {
+            document.keywords.contains(label) && !self.policies[occupant].labels.contains(label)
+        });
+        let labels = Vec::from_iter(labels);
+        let label = labels.first()?;
+        let keywords = String::from_iter(
+            labels.iter().map(|label| format!(" --keyword={}", quote_word(label))),
+        );
+        Some(format!(
+            "it is the former {:?}, whose path has another file, which must not get the label {label} \
+             unless it is the next version; run {}, and then `sealdex add {}{keywords}` if it is",
+            document.id,
+            self.format_move_command(index, document),
+            quote_path(&new_file.path)
         ))
     }
 

@@ -20,7 +20,7 @@ use super::local_file::LocalFile;
 use super::lost_directories::LostDirectories;
 use super::matching::match_files;
 use super::new_members::is_likely_container;
-use super::plan::Planner;
+use super::plan::{Planner, Request};
 use super::policies::{fetch_policies, iter_policy_labels};
 use super::prober::Prober;
 use super::relations::Relations;
@@ -44,8 +44,36 @@ pub(super) struct UnrelatedFiles {
 /// The unrelated files with their policies.
 pub(super) struct Partitions {
     spool: Spool<(LocalFile, Option<DirectoryPolicy>)>,
+    /// The first partitions have the likely containers.
+    container_count: usize,
     /// For each new directory with a related file, the number of these files under it.
     pub file_counts: HashMap<PathDigest, usize>,
+}
+
+/// A file of any plan can be a copy of a member, so all protected containers precede all other uploads.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    ProtectedContainers,
+    OtherFiles,
+}
+
+/// What the plan of a partition depends on.
+#[derive(Clone, Copy)]
+pub(super) struct PartitionContext<'a> {
+    /// That of the plan of the related files, which has given `requirements`.
+    pub related: &'a ActionChooser<'a>,
+    pub requirements: &'a NewFileRequirements,
+    pub differences: &'a Differences,
+    pub lost_directories: &'a LostDirectories,
+}
+
+#[derive(Default)]
+pub(super) struct PartitionOutcome {
+    /// These need another attempt.
+    pub conflicted_files: Vec<LocalFile>,
+    pub depends_on_vanished_files: bool,
+    /// The protected labels of each partition of containers, so that both phases get the same plan.
+    protected_labels: HashMap<usize, HashSet<String>>,
 }
 
 impl UnrelatedFiles {
@@ -91,7 +119,6 @@ impl UnrelatedFiles {
     ) -> Result<Partitions> {
         let partition_count =
             self.files.value_count.div_ceil(session.options.max_planned_files.max(1));
-        // The containers get the first partitions, so that the copies of their members follow them.
         let container_count = if session.rules.may_give_labels() { partition_count } else { 0 };
         let mut spool = Spool::new(container_count + partition_count);
         let mut file_counts = HashMap::new();
@@ -115,7 +142,7 @@ impl UnrelatedFiles {
                 spool.append_value(index, &(file, policy.as_deref().cloned()))?;
             }
         }
-        Ok(Partitions { spool, file_counts })
+        Ok(Partitions { spool, container_count, file_counts })
     }
 }
 
@@ -146,23 +173,31 @@ impl Partitions {
         self.spool.value_count
     }
 
-    /// Plans and stores each partition, after the plan of the related files in `related`, which has given
-    /// `requirements`. Leaves in `differences` the files that need another attempt.
+    /// Plans each partition, and stores its files of `phase`.
     pub async fn store_files(
-        self,
+        &self,
         session: &mut Session<'_>,
-        (related, requirements): (&ActionChooser<'_>, &NewFileRequirements),
-        differences: &mut Differences,
-        lost_directories: &LostDirectories,
+        context: PartitionContext<'_>,
+        phase: Phase,
+        outcome: &mut PartitionOutcome,
     ) -> Result<()> {
+        let PartitionContext { related, requirements, differences, lost_directories } = context;
         let (options, related_evidence) = (session.options, related.relations.evidence);
         let file_count = related_evidence.files.len() + self.count_files();
-        for index in 0..self.spool.count_partitions() {
+        let is_first_phase = phase == Phase::ProtectedContainers;
+        let count =
+            if is_first_phase { self.container_count } else { self.spool.count_partitions() };
+        for index in 0..count {
             let (files, policies): (Vec<_>, Vec<_>) =
                 self.read_partition(index)?.into_values().unzip();
             let policies = Vec::from_iter(policies.iter().map(Option::as_ref));
-            let mut protected_labels =
-                session.rules.select_protected(iter_policy_labels(&policies)).await?;
+            let mut protected_labels = match outcome.protected_labels.remove(&index) {
+                Some(labels) => labels,
+                None => session.rules.select_protected(iter_policy_labels(&policies)).await?,
+            };
+            if is_first_phase {
+                outcome.protected_labels.insert(index, protected_labels.clone());
+            }
             protected_labels.extend(related.protected_labels.iter().cloned());
             let evidence = &related_evidence.for_unrelated_files(files);
             let matching = &match_files(evidence, options, differences, |_| false);
@@ -175,13 +210,19 @@ impl Partitions {
                 is_restricted: session.registry.is_restricted,
                 may_be_container: &|file| may_be_container(&file.path),
             };
-            let plan = planner.build_plan(&policies);
-            let statuses = execute_plan(session, &plan, true, file_count).await?;
+            let mut plan = planner.build_plan(&policies);
+            // No unrelated file has a prerequisite, so any subset of them is a plan.
+            plan.files.retain(|planned| {
+                let is_protected = matches!(&planned.request, Request::Upload { labels, .. }
+                    if labels.iter().any(|label| protected_labels.contains(label)));
+                is_first_phase == (is_protected && index < self.container_count)
+            });
+            plan.records.retain(|_| !is_first_phase);
+            let statuses = execute_plan(session, &plan, true, file_count, async |_| Ok(())).await?;
             let files = plan.files.iter().zip(statuses);
             let conflicted = files.filter(|(_, status)| *status == Status::Conflicted);
-            let conflicted = Vec::from_iter(conflicted.map(|(plan, _)| plan.file.clone()));
-            differences.depends_on_vanished_files |= plan.depends_on_vanished_files;
-            conflicted.into_iter().for_each(|file| differences.add_file(file));
+            outcome.conflicted_files.extend(conflicted.map(|(plan, _)| plan.file.clone()));
+            outcome.depends_on_vanished_files |= plan.depends_on_vanished_files;
         }
         Ok(())
     }

@@ -43,6 +43,9 @@ pub(super) const EVENTFUL_CHANGES: &[Change] = &[
     compact_mailbox,
     unmount_directory,
     edit_deleted_file,
+    insert_file,
+    edit_to_former_content,
+    edit_behind_copy,
     rename_failed_file,
 ];
 
@@ -207,9 +210,8 @@ fn swap_files(day: &mut Day) -> Option<()> {
     Some(())
 }
 
-/// Each file of a directory takes the name of the next, and a new one may take that of the first.
-fn renumber_files(day: &mut Day) -> Option<()> {
-    let is_mailbox = day.generator.random();
+/// Each file of a directory takes the name of the next. Returns the first, with its former path.
+fn shift_files(day: &mut Day, is_mailbox: bool) -> Option<(String, File)> {
     let (mut path, mut file) = day.choose_stored_file(is_mailbox)?;
     let directory = get_directory(&path).to_owned();
     let new_path = day.generate_path(&directory);
@@ -220,16 +222,59 @@ fn renumber_files(day: &mut Day) -> Option<()> {
         day.rename_file(&previous.0, &path);
         (path, file) = previous;
     }
-    if day.generator.random() {
+    Some((path, file))
+}
+
+/// A new mailbox may take the name of the first.
+fn renumber_files(day: &mut Day) -> Option<()> {
+    let is_mailbox = day.generator.random();
+    let (path, file) = shift_files(day, is_mailbox)?;
+    if is_mailbox && day.generator.random() {
         day.reuse_path(&path, &file);
     }
+    Some(())
+}
+
+/// The new first file of a series gets no label of the former one.
+fn insert_file(day: &mut Day) -> Option<()> {
+    let ((path, _), file) = (shift_files(day, false)?, day.generate_file(false));
+    day.write_file(&path, file, &BTreeSet::new());
+    Some(())
+}
+
+/// A file is edited to the text that another one loses on the same day, and gets none of its labels.
+fn edit_to_former_content(day: &mut Day) -> Option<()> {
+    let is_suitable = |file: &File| {
+        !file.is_deleted && !file.content.is_mailbox && !file.labels.contains(WALLED_LABEL)
+    };
+    (day.world.birth_times == BirthTimes::Distinct).then_some(())?;
+    let (path, file) = day.choose_file(|_, file| is_suitable(file))?;
+    let (other_path, other) = day.choose_file(|own, file| {
+        own != path && own.starts_with(get_directory(&path)) && is_suitable(file)
+    })?;
+    let (content, unrelated_labels) = (other.content.clone(), &other.labels - &file.labels);
+    let modification_time = day.generate_number();
+    let file = File { content, modification_time, unrelated_labels, ..file };
+    day.write_file(&path, file, &BTreeSet::new());
+    rewrite_file(day, &other_path, other);
+    Some(())
+}
+
+/// A deleted file is renamed and edited in place, and a copy of its former bytes takes its path.
+fn edit_behind_copy(day: &mut Day) -> Option<()> {
+    (day.world.birth_times == BirthTimes::Distinct).then_some(())?;
+    let (path, file) = day.choose_file(|_, file| file.is_deleted)?;
+    let (new_path, edited) =
+        (day.generate_path(get_directory(&path)), day.append_word(file.clone()));
+    day.write_file(&new_path, edited, &BTreeSet::new());
+    day.write_copy(&file, &path);
     Some(())
 }
 
 /// Renames a file, and saves its next version at its path.
 fn keep_backup(day: &mut Day) -> Option<()> {
     let (path, file) = day.choose_stored_file(false)?;
-    let backup_path = day.generate_path(get_directory(&path));
+    let backup_path = format!("{path}.{}", day.generate_number());
     day.rename_file(&path, &backup_path);
     let file = File { birth_time: day.generate_birth_time(), ..day.append_word(file) };
     day.write_file(&path, file, &BTreeSet::new());

@@ -31,6 +31,8 @@ pub(super) struct File {
     pub stored: Option<(String, Content)>,
     /// Those that its document must keep.
     pub labels: BTreeSet<String>,
+    /// Those that it must not get tonight, although its bytes have had them.
+    pub unrelated_labels: BTreeSet<String>,
     /// The messages that must keep their label.
     pub labeled_messages: BTreeSet<u32>,
     pub is_deleted: bool,
@@ -115,6 +117,12 @@ impl World {
             if let Some(document) = document {
                 if !file.labels.iter().all(|label| document.labels.contains(label)) {
                     return Err(format!("{path} lacks one of {:?}", file.labels));
+                }
+                let unrelated_labels = std::mem::take(&mut file.unrelated_labels);
+                if let Some(label) =
+                    document.labels.iter().find(|own| unrelated_labels.contains(*own))
+                {
+                    return Err(format!("{path} has the label {label} of an equal file"));
                 }
                 file.labels = document.labels.iter().cloned().collect();
                 file.stored = Some((path.clone(), file.content.clone()));

@@ -9,4 +9,7 @@ Found by a model tester.
 happened to a mailbox with all former messages of another. That is now proven only beside the original, and under a name that contains its
 stem.
 
-**Test.** `tests/known_bugs/test_moved_rules.py`, marked as expected to fail.
+**Fix.** The former bytes of a file that is still at its path prove nothing, unless the other file has their modification time or is named like a backup.
+It fails if it would get a label that a plain copy would lack.
+
+**Test.** `tests/known_bugs/test_moved_rules.py`, and `edit_to_former_content` in the planner's model.

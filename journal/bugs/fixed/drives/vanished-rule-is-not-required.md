@@ -1,6 +1,6 @@
 # New files of a renamed walled directory are stored without its label
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
 **How it shows.** A directory with a walled rule is renamed, and no unchanged file identifies it: it was empty, or its files were saved anew.
 Its new files must fail, but are stored without the label in two cases.
@@ -11,4 +11,7 @@ Its new files must fail, but are stored without the label in two cases.
 **Cause.** `extend_policy` in `sync/rule_moves.rs` requires the label only in a directory without entries, and a failure does not record that
 requirement. It also takes a label from an outer rule for a rule of the directory itself.
 
-**Test.** `tests/known_bugs/test_moved_rules.py`, marked as expected to fail.
+**Fix.** `vanished_rules.rs` requires the labels of every file that arrives in one of the rule's [candidates](../../../decisions/drives/vanished-rules.md), which stay new until someone decides. An outer rule
+decides only if it gives another value of the label.
+
+**Test.** `tests/known_bugs/test_moved_rules.py`.
