@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
 from proxies import start_http_proxy
 
 
@@ -21,6 +21,11 @@ def list_entries(cluster, api_key=None):
     return cluster.request_json("POST", "/v1/file-entries/list", body, api_key=api_key)["entries"]
 
 
+def list_keys_of_deleted_documents(cluster):
+    keys = [entry["key"] for entry in list_entries(cluster) if not entry["has_document"]]
+    return [key for key in keys if key["id_hash"]]
+
+
 def send_operation(cluster, api_key, operation):
     body = {"operations": [operation]}
     return cluster.get_status_code("POST", "/v1/file-entries/commit", body, api_key=api_key)
@@ -34,7 +39,7 @@ def test_writer_behind_a_wall_cannot_record_a_returning_file_as_deleted(
     absent = path.rename(directory / "absent.txt")
     cluster.run_cli("add", path.parent, "--sync", "--delete")
     absent.rename(path)
-    (key,) = [entry["key"] for entry in list_entries(cluster) if not entry["has_document"]]
+    (key,) = list_keys_of_deleted_documents(cluster)
     assert list_entries(cluster, walled_key) == []
     skip = {"path": key["path"], "content": key["content"], "label_hashes": [], "state": {}}
     assert send_operation(cluster, walled_key, {"op": "skip", **skip}) == 403
@@ -49,7 +54,7 @@ def test_writer_behind_a_wall_cannot_undo_the_deletion_of_a_walled_file(
     path, _ = create_walled_file(cluster, directory)
     cluster.run_cli("add", path.parent, "--sync")
     cluster.run_cli("delete", path)
-    (key,) = [entry["key"] for entry in list_entries(cluster) if not entry["has_document"]]
+    (key,) = list_keys_of_deleted_documents(cluster)
     assert send_operation(cluster, walled_key, {"op": "remove", "key": key}) == 403
     send_operation(
         cluster, walled_key, {"op": "record", "key": key, "state": {"status": "retired"}}
@@ -113,7 +118,6 @@ def test_document_of_an_interrupted_restricted_writer_stays_deleted(
     assert [cluster.get_labels(path) for path in paths] == [None, None, []]
 
 
-@known_bug("walled-writer-adds-to-renamed-directory")
 def test_writer_behind_a_wall_stores_no_new_file_of_a_renamed_walled_directory(
     cluster, directory, walled_key
 ):
@@ -123,5 +127,9 @@ def test_writer_behind_a_wall_stores_no_new_file_of_a_renamed_walled_directory(
     cluster.run_cli("add", drive / "acme", "--keyword=client:acme")
     (drive / "acme").rename(drive / "merger")
     write_file(drive / "merger/offer.txt", "offer")
-    cluster.try_cli("add", drive, f"--api-key={walled_key}")
-    check_behavior(not cluster.search_ids("offer", api_key=walled_key), "the wall is passed")
+    write_file(drive / "merger/drafts/offer.txt", "second offer")
+    write_file(drive / "events/picnic.txt", "picnic")
+    for path in [drive, drive / "merger", drive / "merger/drafts/offer.txt"]:
+        assert cluster.try_cli("add", path, f"--api-key={walled_key}").returncode
+        check_behavior(not cluster.search_ids("offer", api_key=walled_key), "the wall is passed")
+    assert cluster.search_ids("picnic", api_key=walled_key)

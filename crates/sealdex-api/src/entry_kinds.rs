@@ -50,3 +50,20 @@ pub fn has_label_hash(label_hashes: &[u64], recorded_hash: u64) -> bool {
     label_hashes.contains(&recorded_hash)
         || label_hashes.contains(&toggle_unverified(recorded_hash))
 }
+
+/// The source of the entries that describe the directory of a rule, below the hash of its ID. The
+/// `birth_time` of one identifies that directory, and its `stamp` is the time at which that had left.
+pub const RULE_DIRECTORIES_SOURCE: &str = "rule-directories:";
+
+/// Returns the [`DirectoryQuery::directory`](crate::DirectoryQuery::directory) that asks whether the
+/// directory `source`, which has `identity`, is that of a rule at another path. An earlier gateway finds no rule there.
+pub fn format_identity_query(source: &str, identity: u64) -> String {
+    format!("{RULE_DIRECTORIES_SOURCE}/{identity}/{:016x}/", hash_text(source))
+}
+
+/// Returns the hash of the `source` and the `identity` that [`format_identity_query`] has got.
+pub fn parse_identity_query(directory: &str) -> Option<(u64, u64)> {
+    let mut parts = directory.strip_prefix(RULE_DIRECTORIES_SOURCE)?.split('/').skip(1);
+    let identity = parts.next()?.parse().ok()?;
+    Some((u64::from_str_radix(parts.next()?, 16).ok()?, identity))
+}

@@ -9,11 +9,12 @@ use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::proposal::{Proposal, SettingVersion};
 
 use super::Attempt;
-use crate::Result;
+use crate::{Error, Result};
 
-/// After this many conflicts, the check only precedes the commit. Otherwise any user could starve
-/// all updates by writing a setting, such as a saved search, in a loop.
-const MAX_SETTING_CONFLICTS: usize = 4;
+/// After this many conflicts in a row, the command is refused as unavailable.
+const MAX_SETTING_CONFLICTS: usize = 64;
+/// A publication without a caller needs no check, and drops the condition after this many.
+const MAX_BACKGROUND_CONFLICTS: usize = 4;
 
 impl Attempt {
     /// Makes `check` decide, from the settings in the replica, whether the request may change documents.
@@ -46,9 +47,15 @@ impl Attempt {
             })
         };
         let mut write_count = get_write_count();
-        for _ in 0..MAX_SETTING_CONFLICTS {
-            let Some(version) = write_count else { break };
+        let is_background = matches!(*proposal.command, Command::Publish(_))
+            && self.request.access_check.lock().is_none();
+        for conflict_count in 0..MAX_SETTING_CONFLICTS {
             self.check_access()?;
+            let needs_condition = !is_background || conflict_count < MAX_BACKGROUND_CONFLICTS;
+            // The log refuses an outdated proposal, or reports the index of an earlier attempt.
+            let Some(version) = write_count.filter(|_| needs_condition) else {
+                return self.submit_proposal(proposal).await;
+            };
             let required_setting =
                 Some(SettingVersion { name: SettingVersion::ALL_SETTINGS.into(), version });
             let result =
@@ -61,7 +68,9 @@ impl Attempt {
                 return Ok(result);
             }
         }
-        self.check_access()?;
-        self.submit_proposal(proposal).await
+        let reason = format!(
+            "settings, such as keys and walls, changed {MAX_SETTING_CONFLICTS} times during the update; retry it"
+        );
+        Err(Error::Unavailable { reason })
     }
 }

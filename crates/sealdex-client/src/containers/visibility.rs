@@ -23,15 +23,19 @@ impl Client {
     ) -> Result<bool> {
         let is_allowed = restriction.allows_document(document)?;
         let is_container = matches!(document.record.get_role(), Role::Container { .. });
-        if !is_allowed || !is_container || restriction.is_empty() {
+        if !is_container || restriction.is_empty() {
             return Ok(is_allowed);
         }
         let has_member = async |restriction| {
             let request = build_request(build_member_query(&document.id), restriction);
             Ok(self.search(SearchRequest { limit: Some(1), ..request }).await?.count() > 0)
         };
-        let result: Result<bool> = has_member(restriction).await;
-        Ok(result? || !has_member(&Restriction::default()).await?)
+        // Servers must not learn from the number of searches what a wall hides.
+        let unrestricted = Restriction::default();
+        let results: Result<_> =
+            tokio::try_join!(has_member(restriction), has_member(&unrestricted));
+        let (has_allowed_member, has_any_member) = results?;
+        Ok(is_allowed && (has_allowed_member || !has_any_member))
     }
 
     /// Returns the query for the files that match `files` and are not hidden in that way.
@@ -40,12 +44,9 @@ impl Client {
         files: Query,
         restriction: &Restriction,
     ) -> Result<Query> {
-        // Outdated runs precede containers. They fail every search but the listing of a source.
-        let catalog = self.0.snapshots.get_cached_catalog();
-        if restriction.is_empty() || catalog.runs.iter().any(|run| run.is_outdated()) {
+        if restriction.is_empty() {
             return Ok(files);
         }
-        drop(catalog);
         let ids = self
             .list_matching_ids(Query::all([files.clone(), Query::from_term(IS_CONTAINER)]))
             .await?;

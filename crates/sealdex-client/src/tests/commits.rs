@@ -168,3 +168,28 @@ async fn concurrent_barriers_do_not_each_download_a_large_backlog() {
     futures::future::join_all(barriers).await;
     assert_eq!(download_count.load(Ordering::Relaxed), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn update_never_follows_its_revocation_however_many_settings_precede_that() {
+    let (servers, admin) = start_cluster(1).await;
+    for earlier_count in 0..8 {
+        let (writer, name) = (create_passive_client(&servers), format!("keys/{earlier_count}"));
+        admin.put_document(create_document("d", "all")).await.unwrap();
+        writer.synchronize().await.unwrap();
+        let (attempt, replica, other) =
+            (writer.begin_attempt(None, None), writer.clone(), admin.clone());
+        // Each check is followed by a write of the setting, and the last write is the revocation.
+        attempt.set_access_check(move || {
+            if replica.get_setting_version(&name) > earlier_count {
+                return Err(Error::Unauthorized { reason: "the key is revoked".into() });
+            }
+            let write = other.put_setting(&name, other.get_setting_version(&name), &[]);
+            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(write))?;
+            Ok(())
+        });
+        let operations = vec![Operation::Delete("d".into())];
+        let result = writer.apply_attempt(operations, &attempt, &Restriction::default()).await;
+        assert!(matches!(result, Err(Error::Unauthorized { .. })), "{earlier_count}: {result:?}");
+        assert_eq!(search_ids(&admin, "all").await, ["d"]);
+    }
+}

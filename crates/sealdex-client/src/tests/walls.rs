@@ -252,3 +252,44 @@ async fn search_of_one_client_omits_its_documents_that_a_denied_client_shares() 
         assert_eq!(collect_matches(&client, search).await.len(), expected_count, "{label}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn visibility_of_a_container_takes_the_same_searches_whatever_a_wall_hides() {
+    use super::containers::{open_split, put_container, store_members};
+
+    let (servers, client) = start_cluster(1).await;
+    for word in ["secret", "public"] {
+        put_container(&client, word, word).await;
+        let mut split = open_split(&client, word).await;
+        store_members(&mut split, &["a".into(), "b".into()], word).await.unwrap();
+        split.finish(true).await.unwrap();
+    }
+    import_documents(&client, create_corpus(2000)).await;
+    client.compact().await.unwrap();
+    let search_count = Arc::new(AtomicUsize::new(0));
+    let shared_count = search_count.clone();
+    let interceptor: Interceptor = Arc::new(move |request| {
+        if let Request::Evaluate(requests) = request {
+            shared_count.fetch_add(requests.len(), Ordering::Relaxed);
+        }
+        Box::new(|_| {})
+    });
+    servers.set_interceptor(0, Some(interceptor));
+    let mut counts = Vec::new();
+    for (id, denied, is_visible) in
+        [("public", "secret", true), ("secret", "secret", false), ("public", "all", false)]
+    {
+        let document = client.get_document(id).await.unwrap().unwrap();
+        let restriction = Restriction::new(&[], &[denied.into()]).unwrap();
+        // The first call also searches for the denied keyword.
+        for _ in 0..2 {
+            search_count.store(0, Ordering::Relaxed);
+            assert_eq!(
+                client.is_document_visible(&document, &restriction).await.unwrap(),
+                is_visible
+            );
+        }
+        counts.push(search_count.load(Ordering::Relaxed));
+    }
+    assert!(counts.iter().all(|&count| count > 0 && count == counts[0]), "{counts:?}");
+}

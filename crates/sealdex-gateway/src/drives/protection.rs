@@ -6,10 +6,11 @@
 use std::collections::{HashMap, HashSet};
 
 use sealdex_api::{
-    DirectoryLabels, get_source_directory, is_label_replaced, iter_source_directories,
+    DirectoryLabels, RULE_DIRECTORIES_SOURCE, get_source_directory, hash_text, is_label_replaced,
+    iter_source_directories, parse_identity_query,
 };
 use sealdex_client::{
-    Client, DocumentRole, KeywordSet, QUARANTINE_LABEL, Restriction, SearchRequest,
+    Client, DocumentRole, EntryAttribute, KeywordSet, QUARANTINE_LABEL, Restriction, SearchRequest,
     build_member_query, build_source_query, build_unverified_label,
 };
 use sealdex_text::query::Query;
@@ -103,6 +104,9 @@ impl LabelFinder<'_> {
         directory: &str,
         find_required: bool,
     ) -> Result<Option<DirectoryLabels>, ApiError> {
+        if let Some((source_hash, identity)) = parse_identity_query(directory) {
+            return self.find_former_labels(source_hash, identity).await;
+        }
         let labels = self.rules.list_labels(directory)?;
         if !labels.is_empty() && !self.allows_labels(&labels) {
             return Ok(None);
@@ -113,6 +117,35 @@ impl LabelFinder<'_> {
         };
         self.memory_bytes += estimate_label_memory(labels.iter().chain(required.iter().flatten()));
         Ok(required.map(|required| DirectoryLabels { labels, required }))
+    }
+
+    /// Requires the protected labels of the rules of the directory with `identity`, unless a rule has
+    /// followed it to the source with `source_hash`, or was given to it there.
+    async fn find_former_labels(
+        &self,
+        source_hash: u64,
+        identity: u64,
+    ) -> Result<Option<DirectoryLabels>, ApiError> {
+        let id_hashes = self.evidence.inspect_evidence(move |evidence| {
+            let files = evidence.entries.iter_matches(EntryAttribute::BirthTime(identity));
+            Vec::from_iter(files.filter_map(|file| match file.entry.key.path[..] {
+                [root, id_hash] if root == hash_text(RULE_DIRECTORIES_SOURCE) => Some(id_hash),
+                _ => None,
+            }))
+        });
+        let (id_hashes, mut required) = (id_hashes.await?, Vec::new());
+        let rules = || self.rules.iter_rules();
+        if !id_hashes.is_empty() && rules().all(|rule| hash_text(&rule.directory) != source_hash) {
+            for rule in rules().filter(|rule| id_hashes.contains(&hash_text(&rule.id))) {
+                let mut labels = self.rules.list_labels(&rule.directory)?;
+                if !self.allows_labels(&labels) {
+                    return Ok(None);
+                }
+                labels.retain(|label| self.protected.contains_label(label));
+                required.append(&mut labels);
+            }
+        }
+        Ok(Some(DirectoryLabels { labels: Vec::new(), required }))
     }
 
     /// Whether a file with `labels` in `directory` lacks no label that [`Self::find_labels`] would hide.

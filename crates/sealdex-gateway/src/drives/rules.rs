@@ -77,6 +77,10 @@ impl RuleSet {
         set
     }
 
+    pub fn iter_rules(&self) -> impl Iterator<Item = &DirectoryRule> {
+        self.0.values().flatten()
+    }
+
     /// Returns the distinct labels of a file in `directory`, in the order of their rules.
     pub fn list_labels(&self, directory: &str) -> Result<Vec<String>, ApiError> {
         let (mut labels, mut label_bytes) = (Vec::new(), 0);

@@ -26,15 +26,14 @@ pub(crate) async fn search_documents(
     let (head, body) = request.into_parts();
     let body: SearchBody = read_json(context, body).await?;
     context.set_audit_target(&body);
-    let listed_directory = get_listed_directory(&body);
-    let deduplicates = body.deduplicate == Some(true);
-    let mut parser = QueryParser::new(context);
-    let (mut search, options) = prepare_search(context, &mut parser, body).await?;
-    if let Some(directory) = &listed_directory
-        && let Some(reply) = Box::pin(scan_source(context, directory, &search)).await?
+    if let Some(directory) = get_listed_directory(&body)
+        && let Some(reply) = Box::pin(scan_source(context, &directory, &body)).await?
     {
         return Ok(respond_with_json(&reply));
     }
+    let deduplicates = body.deduplicate == Some(true);
+    let mut parser = QueryParser::new(context);
+    let (mut search, options) = prepare_search(context, &mut parser, body).await?;
     context.admit_search(&mut search).await?;
     context.begin_audit_record();
     let mut reply = if deduplicates {

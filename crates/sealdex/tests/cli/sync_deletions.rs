@@ -117,16 +117,16 @@ fn label_changes_during_a_command_are_kept() {
 fn moved_file_keeps_its_labels_if_an_upload_fails() {
     let cluster = start_with_files(&["d/a", "d/left", "d/right"]);
     run_commands(&cluster, &[SYNC, "label d/a --add matter:1", "label d/left --add matter:2"]);
-    for (old, new) in [("a", "old"), ("left", "t"), ("right", "left"), ("t", "right")] {
+    for (old, new) in [("a", "a.old"), ("left", "t"), ("right", "left"), ("t", "right")] {
         move_path(&cluster, &format!("d/{old}"), &format!("d/{new}"));
     }
     cluster.write_file("d/a", "second draft");
     run_through_proxy(&cluster, SYNC, |request| {
         !(request.starts_with("PUT") && request.contains("old "))
     })
-    .assert_failure(&["failed: d/old", "failed: d/a"]);
+    .assert_failure(&["failed: d/a.old", "failed: d/a:"]);
     run_commands(&cluster, &[SYNC]);
-    assert_eq!(cluster.search_ids("matter:1"), ["d/a", "d/old"]);
+    assert_eq!(cluster.search_ids("matter:1"), ["d/a", "d/a.old"]);
     assert_eq!(cluster.search_ids("matter:2"), ["d/right"]);
 }
 

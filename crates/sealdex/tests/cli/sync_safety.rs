@@ -233,12 +233,13 @@ fn renumbered_files_keep_only_their_own_labels() {
         move_path(&cluster, &format!("d/{number}"), &format!("d/{}", number + 1));
     }
     cluster.write_file("d/1", "index");
-    run_commands(&cluster, &[SYNC]);
+    for _ in 0..2 {
+        cluster.run_command(SYNC).assert_failure(&["`sealdex add d/2 --moved-from d/1`"]);
+    }
+    run_commands(&cluster, &["add d/2 --moved-from d/1", SYNC]);
+    assert_eq!(cluster.search_ids("index"), ["d/1"]);
     for number in 1..=3 {
-        assert_eq!(
-            cluster.search_ids(&format!("lease client:{number}")),
-            [format!("d/{}", number + 1)]
-        );
+        assert_eq!(cluster.search_ids(&format!("client:{number}")), [format!("d/{}", number + 1)]);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use anyhow::Result;
-use sealdex_api::{is_label_replaced, iter_source_directories};
+use sealdex_api::{digest_path, format_identity_query, is_label_replaced, iter_source_directories};
 
 use super::differences::Differences;
 use super::evidence::Evidence;
@@ -23,12 +23,27 @@ pub(super) async fn fetch_policies<'a>(
     let sources = directories.clone().flat_map(Position::iter_sources);
     let labels = session.rules.fetch_labels(sources, true).await?;
     let prober = &mut Prober::new(&session.registry);
+    // A restricted caller sees neither rules nor hidden files, so only the gateway can find a rename.
+    let mut queries = HashMap::new();
+    for directory in directories.clone().filter(|_| session.registry.is_restricted) {
+        for source in iter_source_directories(&directory.source) {
+            queries.entry(source).or_insert_with(|| {
+                Some(format_identity_query(source, prober.probe_identity(&digest_path(source))?))
+            });
+        }
+    }
+    let former_labels = session.rules.fetch_labels(queries.values().flatten(), false).await?;
     let mut build_policy = |directory: &Position| {
         let mut policy = session.rules.build_policy(directory, &labels)?;
         if let Some(siblings) = differences.sibling_labels.get(&directory.source) {
             extend_labels(&mut policy.required_labels, &evidence.list_common_labels(siblings));
         }
         let ancestors = iter_source_directories(&directory.source);
+        for query in
+            iter_source_directories(&directory.source).filter_map(|own| queries.get(own)?.as_ref())
+        {
+            extend_labels(&mut policy.required_labels, former_labels.get_required_labels(query)?);
+        }
         for labels in ancestors.filter_map(|source| differences.surrounding_labels.get(source)) {
             let required =
                 labels.iter().filter(|label| !is_label_replaced(label, labels, &policy.labels));

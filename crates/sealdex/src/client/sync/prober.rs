@@ -81,6 +81,14 @@ impl Prober {
         target?.min(link?).as_nanos().try_into().ok()
     }
 
+    /// Returns what identifies the directory `path_digest` under any name on its volume.
+    pub fn probe_identity(&mut self, path_digest: &[u64]) -> Option<u64> {
+        let metadata = self.find_path(path_digest).ok()?.metadata().ok()?;
+        let birth_time = build_file_state(&metadata, 0).birth_time;
+        // Many directories share a birth time, and an inode is reused.
+        (birth_time != 0).then(|| hash_text(&format!("{birth_time} {}", metadata.ino())))
+    }
+
     /// Returns a time of the file system at which the missing `path_digest` had left, in Unix nanoseconds.
     pub fn probe_removal_time(&mut self, path_digest: &[u64]) -> Option<u64> {
         let mut ancestors = (0..path_digest.len()).rev().map(|length| &path_digest[..length]);

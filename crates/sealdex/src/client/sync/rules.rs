@@ -111,6 +111,11 @@ impl<'a> Rules<'a> {
         Ok(())
     }
 
+    /// Returns the rules of the cluster, with those that this command has stored.
+    pub fn iter_stored_rules(&self) -> impl Iterator<Item = &DirectoryRule> {
+        self.stored.iter().filter(|rule| !rule.id.is_empty())
+    }
+
     /// Returns the rules that were stored before this command.
     pub fn list_earlier_rules(&self) -> &[DirectoryRule] {
         &self.stored[..self.earlier_count]
@@ -275,6 +280,11 @@ impl LabelsByDirectory {
     /// Returns none if they are outside the caller's access.
     pub fn get_labels(&self, directory: &str) -> &[String] {
         self.0[directory].as_ref().map_or(&[], |found| &found.labels)
+    }
+
+    /// Returns `None` if the labels are outside the caller's access.
+    pub fn get_required_labels(&self, directory: &str) -> Option<&[String]> {
+        Some(&self.0[directory].as_ref()?.required)
     }
 
     pub fn iter_labels(&self) -> impl Iterator<Item = &String> {

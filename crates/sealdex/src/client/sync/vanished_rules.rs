@@ -10,7 +10,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use sealdex_api::{
     ContentDigest, DirectoryRule, EntryKey, EntryOperation, FileState, FileStatus, PathDigest,
-    digest_path, hash_text, is_label_replaced, iter_source_directories,
+    RULE_DIRECTORIES_SOURCE, digest_path, hash_text, is_label_replaced, iter_source_directories,
 };
 
 use super::entries::{EntryCursor, commit_records};
@@ -20,14 +20,11 @@ use super::prober::{PathKind, Prober};
 use super::registry::Registry;
 use super::rules::{Rules, has_labels};
 
-/// Outside every drive. The `stamp` of each entry is the time at which a rule's directory had left.
-const REMOVAL_TIMES_SOURCE: &str = "vanished-rules:";
-
 #[derive(Default)]
 pub(super) struct VanishedRules {
     rules: Vec<VanishedRule>,
-    /// By the keys of their entries, once they are loaded.
-    removal_times: Option<HashMap<EntryKey, u64>>,
+    /// The states of the entries under [`RULE_DIRECTORIES_SOURCE`], once they are loaded.
+    states: Option<HashMap<EntryKey, FileState>>,
     /// The sources of the directories that are proven renames of others.
     identified_sources: HashSet<String>,
     /// The IDs of the rules that have a candidate with a changed file, by the outermost such directory.
@@ -51,33 +48,48 @@ impl VanishedRules {
     }
 
     /// Finds the vanished rules for which `has_left` is false, and records when they vanished.
+    /// For restricted callers, it also records the identities of the other rules' directories.
     pub async fn find_rules(
         &mut self,
         (rules, registry): (&Rules<'_>, &Registry<'_>),
         has_left: impl Fn(&DirectoryRule) -> bool,
         prober: &mut Prober,
     ) -> Result<()> {
-        if self.removal_times.is_none() {
-            self.removal_times = Some(load_removal_times(rules, registry).await?);
+        if self.states.is_none() {
+            self.states = Some(load_states(rules, registry).await?);
         }
-        let removal_times = self.removal_times.get_or_insert_default();
+        let states = self.states.get_or_insert_default();
         let (mut missing, mut operations) = (Vec::new(), Vec::new());
-        for rule in rules.list_earlier_rules().iter().filter(|rule| !rule.keywords.is_empty()) {
-            let (path, key) = (digest_path(&rule.directory), build_removal_key(rule));
+        for rule in rules.iter_stored_rules().filter(|rule| !rule.keywords.is_empty()) {
+            let (path, key) = (digest_path(&rule.directory), build_key(rule));
+            let empty =
+                FileState { status: FileStatus::Retired, has_moved: true, ..Default::default() };
+            let recorded = states.get(&key).copied().unwrap_or(empty);
+            let mut state = recorded;
             if !prober.is_directory_missing(&path) {
-                if prober.probe_path(&path) == PathKind::Directory
-                    && removal_times.remove(&key).is_some()
-                {
-                    operations.push(EntryOperation::Remove { key });
+                if prober.probe_path(&path) == PathKind::Directory {
+                    state = FileState {
+                        birth_time: prober.probe_identity(&path).unwrap_or(0),
+                        ..empty
+                    };
                 }
-            } else if !has_left(rule) {
-                if !removal_times.contains_key(&key)
-                    && let Some(time) = prober.probe_removal_time(&path)
-                {
-                    operations.push(record_removal_time(&key, time));
-                    removal_times.insert(key, time);
+            } else if has_left(rule) {
+                state = empty;
+            } else {
+                if state.stamp == 0 {
+                    state.stamp = prober.probe_removal_time(&path).unwrap_or(0);
                 }
                 missing.push(rule);
+            }
+            if state != recorded {
+                let (path, content) = (key.path.clone(), key.content);
+                operations.push(EntryOperation::Skip {
+                    path,
+                    content,
+                    label_hashes: vec![],
+                    state,
+                });
+                states.insert(key, state);
             }
         }
         operations.retain(|_| !registry.is_dry_run);
@@ -92,7 +104,10 @@ impl VanishedRules {
             Some(VanishedRule {
                 drive_name: registry.iter_enclosing_drives(&rule.directory).last()?.name.clone(),
                 labels: labels.get_labels(&rule.directory).to_vec(),
-                removal_time: removal_times.get(&build_removal_key(rule)).copied(),
+                removal_time: states
+                    .get(&build_key(rule))
+                    .map(|own| own.stamp)
+                    .filter(|&time| time != 0),
                 rule: DirectoryRule { keywords: keywords.cloned().collect(), ..rule.clone() },
             })
         };
@@ -159,32 +174,21 @@ impl VanishedRules {
     }
 }
 
-fn build_removal_key(rule: &DirectoryRule) -> EntryKey {
-    let path = vec![hash_text(REMOVAL_TIMES_SOURCE), hash_text(&rule.id)];
+fn build_key(rule: &DirectoryRule) -> EntryKey {
+    let path = vec![hash_text(RULE_DIRECTORIES_SOURCE), hash_text(&rule.id)];
     EntryKey { path, content: ContentDigest::default(), id_hash: 0 }
 }
 
-fn record_removal_time(key: &EntryKey, stamp: u64) -> EntryOperation {
-    let state =
-        FileState { stamp, status: FileStatus::Retired, has_moved: true, ..FileState::default() };
-    EntryOperation::Skip {
-        path: key.path.clone(),
-        content: key.content,
-        label_hashes: vec![],
-        state,
-    }
-}
-
-async fn load_removal_times(
+async fn load_states(
     rules: &Rules<'_>,
     registry: &Registry<'_>,
-) -> Result<HashMap<EntryKey, u64>> {
-    let mut times = HashMap::new();
-    if rules.list_earlier_rules().iter().any(has_labels) {
-        let mut cursor = EntryCursor::new(registry.gateway, digest_path(REMOVAL_TIMES_SOURCE));
+) -> Result<HashMap<EntryKey, FileState>> {
+    let mut states = HashMap::new();
+    if rules.iter_stored_rules().any(has_labels) {
+        let mut cursor = EntryCursor::new(registry.gateway, digest_path(RULE_DIRECTORIES_SOURCE));
         while let Some(entry) = cursor.pop_entry_if(|_| true).await? {
-            times.insert(entry.key, entry.state.stamp);
+            states.insert(entry.key, entry.state);
         }
     }
-    Ok(times)
+    Ok(states)
 }

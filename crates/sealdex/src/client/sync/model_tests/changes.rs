@@ -235,10 +235,11 @@ fn renumber_files(day: &mut Day) -> Option<()> {
     Some(())
 }
 
-/// The new first file of a series gets no label of the former one.
+/// The new first file of a series gets no label of the former one, unless that is now its backup.
 fn insert_file(day: &mut Day) -> Option<()> {
-    let ((path, _), file) = (shift_files(day, false)?, day.generate_file(false));
-    day.write_file(&path, file, &BTreeSet::new());
+    let ((path, former), file) = (shift_files(day, false)?, day.generate_file(false));
+    let has_backup = day.world.files.keys().any(|other| other.starts_with(&format!("{path}-")));
+    day.write_file(&path, file, &if has_backup { former.labels } else { BTreeSet::new() });
     Some(())
 }
 
@@ -274,7 +275,7 @@ fn edit_behind_copy(day: &mut Day) -> Option<()> {
 /// Renames a file, and saves its next version at its path.
 fn keep_backup(day: &mut Day) -> Option<()> {
     let (path, file) = day.choose_stored_file(false)?;
-    let backup_path = format!("{path}.{}", day.generate_number());
+    let backup_path = format!("{path}-backup{}", day.generate_number());
     day.rename_file(&path, &backup_path);
     let file = File { birth_time: day.generate_birth_time(), ..day.append_word(file) };
     day.write_file(&path, file, &BTreeSet::new());
