@@ -16,8 +16,8 @@ Commands without a caller have the same condition, so servers cannot tell them a
 
 **Limits.**
 
-- After four conflicts in a row, the command is sent with its earlier condition, directly after a barrier and a check. Without that, any reader could starve
-  all updates by saving searches in a loop. A revocation can then be overtaken by a proposal that is already on its way.
+- After 64 conflicts in a row, the command gets 503. So many concurrent writers of settings can delay updates. Sending it without the condition
+  [let it follow a revocation](../../bugs/fixed/access/setting-conflicts-drop-access-check.md).
 - Writes of settings do not have the condition, because each would conflict with all others. A barrier and a check at the end of the body precede them.
 - A restore ignores a change of its caller's walls, because it installs walls itself. A revocation stops it. Jobs in a store run without a caller.
 

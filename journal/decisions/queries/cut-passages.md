@@ -16,3 +16,6 @@ negated proximity is certain only if `b` is absent, and the absence of a phrase 
 
 **Costs.** A deletion keeps some true matches, such as a message whose subject is repeated in its body, and lists them as excluded. A hold on `a NOT w/5 b` covers every marked file with `a`.
 An export's `words` and `extract --all` show the mark `ǁǁ`. A search still lists the false matches among files that were stored without marks.
+
+**What servers learn.** The list of marks is read like any word's, in one of three copies. So they can tell that a proximity has a `NOT`, which is a part of the query's shape, and see that list's
+size within a factor of two. The security page lists both. Reading it in every proximity would hide the first, for one more list in each segment.

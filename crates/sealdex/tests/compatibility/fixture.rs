@@ -150,10 +150,14 @@ impl Fixture {
         fs::read_to_string(self.get_path(name)).unwrap()
     }
 
+    pub fn get_url(&self) -> String {
+        format!("http://{}", self.gateway_port.address)
+    }
+
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_sealdex"));
         command.args(arguments).current_dir(&self.directory);
-        command.env("SEALDEX_URL", format!("http://{}", self.gateway_port.address));
+        command.env("SEALDEX_URL", self.get_url());
         command.env("SEALDEX_API_KEY", self.read_file("cluster/api.key").trim());
         command.env("SEALDEX_RETRY_SECONDS", "120");
         command

@@ -1,5 +1,7 @@
 //! Documents of the second release whose terms change. `scripts/create_reindexing_fixture.py` lists them.
 
+use serde_json::{Value, json};
+
 use crate::fixture::{Fixture, Release};
 
 fn start_released_cluster(is_indexing: bool) -> Fixture {
@@ -128,4 +130,36 @@ fn wall_binds_updates_before_the_index_is_rebuilt() {
     fixture.assert_failure(&["delete", &key, "walled"], "");
     assert_eq!(fixture.run_command(&["get", "walled"]), "A menu");
     fixture.run_command(&["delete", &key, "invoice.eml"]);
+}
+
+#[tokio::test]
+async fn source_listing_hides_a_container_of_walled_members_before_the_index_is_rebuilt() {
+    let fixture = start_empty_cluster();
+    for word in ["rebate", "lunch"] {
+        let mailbox = format!("From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\n\n{word}\n");
+        std::fs::write(fixture.get_path(&format!("{word}.mbox")), mailbox).unwrap();
+        fixture.run_command(&["add", &format!("{word}.mbox")]);
+    }
+    fixture.run_command(&["label", "--query=rebate", "--add=client:acme"]);
+    let lines = fixture.run_command(&["export"]);
+    let container: Value =
+        serde_json::from_str(&fixture.run_command(&["get", "--json", "lunch.mbox"])).unwrap();
+    let source = container["source"].as_str().unwrap().strip_suffix("lunch.mbox").unwrap();
+    drop(fixture);
+
+    let fixture = start_released_cluster(false);
+    std::fs::write(fixture.get_path("mail.jsonl"), lines).unwrap();
+    // It stores the lines, and then fails, because its last step needs a search.
+    fixture.build_command(&["import", "mail.jsonl", "--retry-seconds=0"]).output().unwrap();
+    let key =
+        fixture.run_command(&["api-key", "create", "w", "--scope=read", "--deny=client:acme"]);
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    for (key, expected_count) in [(fixture.read_file("cluster/api.key"), 2), (key, 1)] {
+        let request =
+            client.post(format!("{}/v1/search", fixture.get_url())).bearer_auth(key.trim());
+        let reply = request.json(&json!({"source": source})).send().await.unwrap();
+        let reply: Value = reply.json().await.unwrap();
+        assert_eq!(reply["count"], expected_count, "{reply}");
+        assert!(reply["ids"].as_array().unwrap().contains(&"lunch.mbox".into()), "{reply}");
+    }
 }

@@ -353,8 +353,9 @@ impl<'a> PlanCheck<'a> {
         if is_copy || file.length == 0 || is_named_after(file, new_file) {
             return None;
         }
-        let labels = self.choices[occupant].labels.iter().filter(|label| {
-            document.keywords.contains(label) && !self.policies[occupant].labels.contains(label)
+        // Even if the other file fails now, it will replace the document later.
+        let labels = document.keywords.iter().filter(|label| {
+            self.options.keeps_labels() && !self.policies[occupant].labels.contains(label)
         });
         let labels = Vec::from_iter(labels);
         let label = labels.first()?;

@@ -251,7 +251,8 @@ fn edit_to_former_content(day: &mut Day) -> Option<()> {
     (day.world.birth_times == BirthTimes::Distinct).then_some(())?;
     let (path, file) = day.choose_file(|_, file| is_suitable(file))?;
     let (other_path, other) = day.choose_file(|own, file| {
-        own != path && own.starts_with(get_directory(&path)) && is_suitable(file)
+        // A file that is named after it would be its backup.
+        !path.starts_with(own) && own.starts_with(get_directory(&path)) && is_suitable(file)
     })?;
     let (content, unrelated_labels) = (other.content.clone(), &other.labels - &file.labels);
     let modification_time = day.generate_number();

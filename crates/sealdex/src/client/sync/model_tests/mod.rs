@@ -169,6 +169,12 @@ fn run_night(world: &mut World, is_ordinary: bool) -> Verdict {
                     );
                 }
             }
+            if let Some((_, rest)) = reason.split_once(", and then `sealdex add ")
+                && let Some((arguments, _)) = rest.split_once('`')
+                && world.files[arguments.split(' ').next().unwrap()].stored.is_some()
+            {
+                run_add(world, arguments, Faults::default())?;
+            }
             // A skipped file stays without a document.
             if command.ends_with("--skip") {
                 world.files.get_mut(path).unwrap().is_deleted = true;
