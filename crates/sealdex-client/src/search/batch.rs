@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
-use foldhash::HashMap;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -14,9 +13,10 @@ use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::execute::{Executor, RunMap, RunReplies};
+use super::execute::Executor;
 use super::matches::RunMatches;
 use super::plan::{PlannedSearch, SearchPlan};
+use super::replies::{RunReplies, store_lists};
 use super::request::PreparedSearch;
 use super::scope::Scope;
 use super::tail::TailSearch;
@@ -110,22 +110,6 @@ pub(crate) enum CandidateSource {
     Segments,
 }
 
-/// Some loaded local runs, and what they are searched for.
-pub(super) type PlannedPart = (Arc<CatalogView>, Arc<SearchPlan>);
-
-/// Stores the `lists` of the run at `run_index` of `catalog`.
-fn store_lists(
-    fetched: &mut Vec<FetchedLists>,
-    catalog: &CatalogView,
-    run_index: usize,
-    lists: FetchedLists,
-) {
-    if !lists.is_empty() {
-        fetched.resize_with(catalog.runs.len(), FetchedLists::default);
-        fetched[run_index] = lists;
-    }
-}
-
 /// Gives each of `searches` its part of `replies`.
 fn distribute_replies(searches: &mut [ExecutedSearch], replies: RunReplies) {
     for (search, lists) in searches.iter_mut().zip(replies.fetched) {
@@ -201,40 +185,6 @@ impl SearchContext {
         }
         let outcomes = executed.into_iter();
         Ok(outcomes.map(|search| (!search.plan.is_too_large()).then_some(search)).collect())
-    }
-
-    /// Returns the replies for each of `parts`, by its own run indexes, or `None` if it is too large
-    /// for a batch.
-    pub(super) async fn execute_parts(
-        &self,
-        parts: &[PlannedPart],
-    ) -> Result<Vec<Option<Vec<FetchedLists>>>> {
-        let catalogs = parts.iter().map(|(catalog, _)| catalog).unique_by(|part| Arc::as_ptr(part));
-        let runs = catalogs.flat_map(|part| &part.runs).filter(|view| view.run.has_segment());
-        let runs = runs.unique_by(|view| view.run.segment.id).cloned();
-        let union = Arc::new(parts[0].0.create_subset(runs.collect()));
-        let mut maps = HashMap::<usize, RunMap>::default();
-        let run_maps = Vec::from_iter(parts.iter().map(|(part, _)| {
-            let find_index = |RunView { run, .. }: &RunView| {
-                let index = part.get_run_index(run.id);
-                index.filter(|&index| part.runs[index].run.segment.id == run.segment.id)
-            };
-            let create_map = || union.runs.iter().map(find_index).collect();
-            maps.entry(Arc::as_ptr(part).addr()).or_insert_with(create_map).clone()
-        }));
-        let plans = parts.iter().map(|(_, plan)| plan.clone()).collect();
-        let mut executor = self.create_executor(plans, Lane::Interactive, false);
-        Arc::get_mut(&mut executor).expect("the executor is new").run_maps = run_maps;
-        let mut fetched = Vec::from_iter(parts.iter().map(|_| Vec::new()));
-        for replies in executor.search_runs(&union, 0..union.runs.len()).await? {
-            for (index, lists) in replies.fetched.into_iter().enumerate() {
-                if let Some(run_index) = executor.run_maps[index][replies.run_index] {
-                    store_lists(&mut fetched[index], &parts[index].0, run_index, lists);
-                }
-            }
-        }
-        let outcomes = parts.iter().zip(fetched);
-        Ok(outcomes.map(|((_, plan), fetched)| (!plan.is_too_large()).then_some(fetched)).collect())
     }
 
     /// Executes one search, of any size unless `lane` is interactive. A barrier must have run since
@@ -368,7 +318,7 @@ impl SearchContext {
         Ok(())
     }
 
-    fn create_executor(
+    pub(super) fn create_executor(
         &self,
         plans: Vec<Arc<SearchPlan>>,
         lane: Lane,
@@ -378,7 +328,7 @@ impl SearchContext {
             cluster: self.snapshots.cluster.clone(),
             posting_permits: self.posting_permits.clone(),
             plans,
-            run_maps: Vec::new(),
+            parts: None,
             lane,
             trace: is_traced.then(Mutex::default),
         })

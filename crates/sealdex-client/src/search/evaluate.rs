@@ -3,16 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::{FutureExt, TryFutureExt};
-use sealdex_scheme::search::FetchedLists;
+use futures::FutureExt;
 use sealdex_transport::Lane;
-use smallvec::smallvec;
 
-use super::batch::{ExecutedSearch, PlannedPart, SearchContext, SnapshotView};
+use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
 use super::collector::{PageBasis, PartialResults, ResultCollector};
-use super::dispatch::BatchQueue;
 use super::mask::{Mask, WallCache, mask_matches};
 use super::matches::Matches;
+use super::part_queue::PartQueue;
 use super::prefetch::{PrefetchedParts, StartedPart};
 use super::ranking::Ranking;
 use super::request::PreparedSearch;
@@ -25,23 +23,14 @@ use crate::{Error, MemoryShare, Result};
 pub(super) struct Evaluator {
     pub context: Arc<SearchContext>,
     pub walls: WallCache,
-    /// Combines the parts of the searches of all coordinators.
-    part_queue: BatchQueue<PlannedPart, Option<Vec<FetchedLists>>>,
+    part_queue: PartQueue,
     prefetched: Arc<PrefetchedParts>,
 }
 
 impl Evaluator {
     pub fn start(context: Arc<SearchContext>) -> Self {
         let cluster = &context.snapshots.cluster;
-        let shared_context = context.clone();
-        let part_queue = BatchQueue::start(&context.snapshots, move |parts: Vec<PlannedPart>| {
-            let context = shared_context.clone();
-            async move {
-                // The coordinators retry, perhaps with other runs.
-                let execution = context.execute_parts(&parts);
-                execution.inspect_err(|_| context.snapshots.require_latest_catalog()).await
-            }
-        });
+        let part_queue = PartQueue::start(context.clone());
         let walls = WallCache::new(cluster.memory.get_share_bytes(MemoryShare::Walls) / 2);
         let prefetched = Arc::default();
         cluster.spawn_task(PrefetchedParts::remove_expired(Arc::downgrade(&prefetched)));
@@ -71,8 +60,7 @@ impl Evaluator {
         catalog: &Arc<CatalogView>,
     ) -> Result<StartedPart> {
         let plan = self.context.plan_search(search, scope, catalog);
-        let outcome =
-            self.part_queue.submit_searches(smallvec![(catalog.clone(), plan.clone())])?;
+        let outcome = self.part_queue.submit_part(catalog.clone(), plan.clone())?;
         Ok(StartedPart { catalog: catalog.clone(), plan, outcome })
     }
 
@@ -91,7 +79,7 @@ impl Evaluator {
                     Some(started) => started,
                     None => self.start_part(search, scope, &part.catalog)?,
                 };
-            if let Some(fetched) = outcome.receive_outcomes().await?.swap_remove(0) {
+            if let Some(fetched) = outcome.receive_outcome().await? {
                 return Ok(ExecutedSearch {
                     fetched,
                     ..ExecutedSearch::new(plan, part, is_batched)

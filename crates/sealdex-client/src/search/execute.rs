@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use fixedbitset::FixedBitSet;
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
@@ -15,6 +16,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::plan::SearchPlan;
+use super::replies::{PartBatch, RunReplies};
 use super::round::{Reply, Round, Route};
 use super::trace::TraceMessage;
 use crate::Result;
@@ -28,17 +30,14 @@ const MAX_BATCHED_OPERATIONS: u32 = 64;
 /// The most candidates that those operations probe.
 const MAX_BATCHED_PROBES: usize = 4096;
 
-/// For each run of a batch of parts, its index in one part.
-pub(super) type RunMap = Arc<[Option<usize>]>;
-
 /// Plans that share their messages. On the interactive lane, the size of each is limited.
 pub(super) struct Executor {
     pub cluster: Arc<Cluster>,
     /// One permit for each posting that is requested on the large lane and not yet decoded.
     pub posting_permits: Arc<Semaphore>,
     pub plans: Vec<Arc<SearchPlan>>,
-    /// Unless it is empty, each plan searches only the runs that have an entry in its map.
-    pub run_maps: Vec<RunMap>,
+    /// If it is set, each plan searches only the runs of its part, and the replies go to this.
+    pub parts: Option<PartBatch>,
     pub lane: Lane,
     pub trace: Option<Mutex<Vec<TraceMessage>>>,
 }
@@ -48,12 +47,6 @@ pub(super) struct RunGroup {
     /// The number of a server that holds all their segments.
     pub server: Option<u16>,
     pub run_indexes: SegmentIndexes,
-}
-
-/// The replies for one run, by plan.
-pub(super) struct RunReplies {
-    pub run_index: usize,
-    pub fetched: Vec<FetchedLists>,
 }
 
 impl Executor {
@@ -96,7 +89,7 @@ impl Executor {
     #[inline]
     fn is_searched(&self, plan_index: usize, catalog: &CatalogView, run_index: usize) -> bool {
         self.plans[plan_index].scope.overlaps_shard(catalog.runs[run_index].run.shard)
-            && self.run_maps.get(plan_index).is_none_or(|map| map[run_index].is_some())
+            && self.parts.as_ref().is_none_or(|parts| parts.has_run(plan_index, run_index))
     }
 
     /// Returns the replies for each of `groups`, whose runs must be loaded.
@@ -108,9 +101,11 @@ impl Executor {
     ) -> FuturesUnordered<impl Future<Output = Result<Vec<RunReplies>>> + use<>> {
         let search_count = catalog.runs.len() * self.plans.len();
         let is_parallel = self.lane != Lane::Interactive || search_count >= MIN_PARALLEL_SEARCHES;
+        let group_count = groups.len();
         let searches = groups.into_iter().map(|group| {
+            let (catalog, witnesses) = (catalog.clone(), witnesses.clone());
             let search =
-                Box::pin(self.clone().search_group(catalog.clone(), group, witnesses.clone()));
+                Box::pin(self.clone().search_group(catalog, group, group_count, witnesses));
             match is_parallel {
                 true => {
                     Either::Left(AbortOnDropHandle::new(tokio::spawn(search)).map(|task| task?))
@@ -136,6 +131,7 @@ impl Executor {
         self: Arc<Self>,
         catalog: Arc<CatalogView>,
         group: RunGroup,
+        group_count: usize,
         witnesses: Option<mpsc::Sender<Witness>>,
     ) -> Result<Vec<RunReplies>> {
         let mut route = Route { witnesses, ..self.create_route(&group) };
@@ -143,11 +139,23 @@ impl Executor {
             run_index,
             fetched: self.plans.iter().map(|_| FetchedLists::default()).collect(),
         }));
+        // The plans that may get further replies in this group.
+        let mut open_plans = FixedBitSet::with_capacity(self.plans.len());
+        open_plans.insert_range(..);
+        let finish_plan = |plan_index, replies: &mut [RunReplies]| {
+            if let Some(parts) = &self.parts {
+                parts.finish_group(plan_index, replies, group_count);
+            }
+        };
         for round_number in [1, 2] {
             let mut round = Round::new(&route, round_number);
+            let mut next_plans = FixedBitSet::with_capacity(self.plans.len());
             for (reply_index, run_replies) in replies.iter_mut().enumerate() {
-                self.add_operations(&catalog, run_replies, reply_index, &mut round);
+                let plans = (&open_plans, &mut next_plans);
+                self.add_operations(&catalog, run_replies, reply_index, plans, &mut round);
             }
+            open_plans.difference(&next_plans).for_each(|index| finish_plan(index, &mut replies));
+            open_plans = next_plans;
             let has_operations = !round.is_empty();
             let sent = round.send_requests(|[reply_index, plan_index, leaf_index], reply| {
                 let fetched = &mut replies[reply_index].fetched[plan_index];
@@ -172,21 +180,24 @@ impl Executor {
                 self.cluster.servers.request_witness(server, witnesses);
             }
         }
+        open_plans.ones().for_each(|index| finish_plan(index, &mut replies));
         Ok(replies)
     }
 
-    /// Adds the operations of each plan in one run, unless they are too many for a batch.
+    /// Adds the operations of each of `open_plans` in one run, unless they are too many for a batch.
+    /// Those that have any, in this round or the next, are added to `next_plans`.
     fn add_operations<'a>(
         &self,
         catalog: &'a CatalogView,
         replies: &mut RunReplies,
         reply_index: usize,
+        (open_plans, next_plans): (&FixedBitSet, &mut FixedBitSet),
         round: &mut Round<'a, [usize; 3]>,
     ) {
         let run = &catalog.runs[replies.run_index];
         let index = &run.get_index().resident;
-        for (plan_index, (plan, fetched)) in self.plans.iter().zip(&mut replies.fetched).enumerate()
-        {
+        for plan_index in open_plans.ones() {
+            let (plan, fetched) = (&self.plans[plan_index], &mut replies.fetched[plan_index]);
             if plan.is_too_large() || !self.is_searched(plan_index, catalog, replies.run_index) {
                 continue;
             }
@@ -224,6 +235,15 @@ impl Executor {
             }
             if operation_count > 0 && !plan.has_used_servers.load(Ordering::Relaxed) {
                 plan.has_used_servers.store(true, Ordering::Relaxed);
+            }
+            if !next_plans.contains(plan_index) {
+                let mut is_open =
+                    operation_count > 0 || (round_number == 1 && !plan.text.is_empty());
+                if !is_open && round_number == 1 {
+                    let search = RunSearch { plan: &plan.formula, index, fetched };
+                    search.visit_probes(|_, _| is_open = true);
+                }
+                next_plans.set(plan_index, is_open);
             }
         }
     }

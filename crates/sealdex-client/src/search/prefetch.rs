@@ -11,10 +11,9 @@ use foldhash::HashMap;
 use itertools::equal;
 use parking_lot::Mutex;
 use sealdex_protocol::{RunId, SegmentId};
-use sealdex_scheme::search::FetchedLists;
 use tokio::time::{Instant, sleep};
 
-use super::dispatch::PendingOutcomes;
+use super::part_queue::PendingPart;
 use super::plan::SearchPlan;
 use crate::snapshot::CatalogView;
 
@@ -29,7 +28,7 @@ const PART_BYTES: usize = 8 << 10;
 pub(super) struct StartedPart {
     pub catalog: Arc<CatalogView>,
     pub plan: Arc<SearchPlan>,
-    pub outcome: PendingOutcomes<Option<Vec<FetchedLists>>>,
+    pub outcome: PendingPart,
 }
 
 /// By the ID of the coordinator's plan.
@@ -72,8 +71,10 @@ impl PrefetchedParts {
 mod tests {
     use sealdex_scheme::keys::{Keys, MasterKey};
     use sealdex_scheme::search::Formula;
+    use tokio::sync::oneshot;
 
     use super::*;
+    use crate::search::dispatch::PendingOutcomes;
     use crate::search::scope::Scope;
 
     #[test]
@@ -81,7 +82,8 @@ mod tests {
         let keys = &Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]);
         let (parts, catalog) = (PrefetchedParts::default(), Arc::<CatalogView>::default());
         let plan = SearchPlan::new(keys, Formula::All(Vec::new()), Scope::ALL, &catalog);
-        let outcome = PendingOutcomes(tokio::sync::oneshot::channel().1);
+        let batch = PendingOutcomes(oneshot::channel().1);
+        let outcome = PendingPart { outcome: oneshot::channel().1, batch };
         parts.insert_part(1, StartedPart { catalog: catalog.clone(), plan: plan.clone(), outcome });
         assert!(parts.has_capacity());
         plan.reply_bytes.store(MAX_PREFETCHED_BYTES, Ordering::Relaxed);

@@ -26,6 +26,7 @@ impl Snapshots {
     }
 
     /// Like [`Self::rank_holders`], without the ranks.
+    #[cfg(test)]
     pub fn list_owners(&self, run: &Run) -> Vec<KeyFingerprint> {
         self.rank_holders(run).into_iter().map(|(_, key)| key).collect()
     }

@@ -114,6 +114,15 @@ impl<C> Plan<C> {
         self.root.resolve_residency(&is_resident);
     }
 
+    /// Whether several of the terms are not resident, so that a run may need the second round.
+    pub fn may_need_probes(&self) -> bool {
+        let mut remote_count = 0;
+        self.root.has_terms(&mut |_, terms| {
+            remote_count += usize::from(terms.has_remote_keyword());
+            remote_count > 1
+        })
+    }
+
     /// Whether every match has a label of the field of `labels` that is none of them.
     pub fn requires_other_label(&self, labels: &Terms) -> bool {
         let parts = match &self.root {

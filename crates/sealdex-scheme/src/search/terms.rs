@@ -138,6 +138,10 @@ impl Terms {
         self.residency = self.digests.iter().copied().map(is_resident).collect();
     }
 
+    pub(super) fn has_remote_keyword(&self) -> bool {
+        self.residency.contains(&false)
+    }
+
     /// Returns the terms as a clause of a scan.
     #[inline]
     pub(super) fn get_clause(&self) -> Clause<'_> {

@@ -1,4 +1,4 @@
-//! Sends tasks to the owner of one part. Concurrent small searches share a call.
+//! Sends tasks to the owner of one part. Concurrent small searches of one [`TaskSize`] share a call.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::hidden_sets::HiddenSnapshot;
+use super::latency::TaskSize;
 use super::message::{Outcome, Output, PartReply, PartRequest, Tasks, encode_padded};
 use super::owner::Owner;
 use crate::search::dispatch::wait_for_ready_searches;
@@ -32,8 +33,7 @@ pub(super) struct EncodedTask {
     pub catalog: Arc<CatalogView>,
     pub hidden: Option<HiddenSnapshot>,
     pub lane: Lane,
-    /// Whether it takes so little time that other tasks may wait for it.
-    pub is_small: bool,
+    pub size: TaskSize,
 }
 
 type QueuedTask = (Arc<EncodedTask>, oneshot::Sender<Result<Output>>);
@@ -42,34 +42,35 @@ type QueuedTask = (Arc<EncodedTask>, oneshot::Sender<Result<Output>>);
 pub(super) struct PartCaller {
     pub owner: Arc<Owner>,
     pub run_indexes: Vec<usize>,
-    /// The small tasks of the next call. Whoever adds the first one starts that call.
-    queue: Mutex<Vec<QueuedTask>>,
+    /// The tasks of the next call, for each small size. Whoever adds the first one starts that call.
+    queues: [Mutex<Vec<QueuedTask>>; 2],
 }
 
 impl PartCaller {
     pub fn new(owner: Arc<Owner>, run_indexes: Vec<usize>) -> Arc<Self> {
-        Arc::new(Self { owner, run_indexes, queue: Mutex::default() })
+        Arc::new(Self { owner, run_indexes, queues: Default::default() })
     }
 
     pub async fn run_task(self: &Arc<Self>, task: &Arc<EncodedTask>) -> Result<Output> {
-        if !task.is_small {
+        if task.size == TaskSize::Large {
             return Ok(Box::pin(self.send_tasks(&[task])).await?.remove(0)?);
         }
         let (sender, output) = oneshot::channel();
         let is_first = {
-            let mut queue = self.queue.lock();
+            let mut queue = self.queues[task.size as usize].lock();
             queue.push((task.clone(), sender));
             queue.len() == 1
         };
         if is_first {
-            self.owner.cluster.spawn_task(self.clone().send_queued_tasks());
+            self.owner.cluster.spawn_task(self.clone().send_queued_tasks(task.size));
         }
         output.await?
     }
 
-    async fn send_queued_tasks(self: Arc<Self>) {
-        wait_for_ready_searches(|| self.queue.lock().len()).await;
-        let queued = std::mem::take(&mut *self.queue.lock());
+    async fn send_queued_tasks(self: Arc<Self>, size: TaskSize) {
+        let queue = &self.queues[size as usize];
+        wait_for_ready_searches(|| queue.lock().len()).await;
+        let queued = std::mem::take(&mut *queue.lock());
         let get_snapshot_address = |(task, _): &QueuedTask| {
             task.hidden.as_ref().map(|hidden| Arc::as_ptr(&hidden.sets).addr())
         };
@@ -123,9 +124,9 @@ impl PartCaller {
                     walls: self.encode_walls(tasks, missing_walls.clone()),
                 }),
             };
-            let mut sample = first.is_small.then(|| {
+            let mut sample = (first.size != TaskSize::Large).then(|| {
                 scopeguard::guard((Instant::now(), false), |(start_time, is_answered)| {
-                    self.owner.record_small_call(start_time.elapsed(), is_answered)
+                    self.owner.record_small_call(first.size, start_time.elapsed(), is_answered)
                 })
             });
             let reply =

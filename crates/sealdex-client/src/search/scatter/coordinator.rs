@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use super::call::EncodedTask;
 use super::hidden_sets::HiddenSnapshot;
+use super::latency::TaskSize;
 use super::message::{Goal, Output, Task};
 use super::parts::{Division, Scatter};
 use crate::Result;
@@ -42,8 +43,13 @@ impl ScatteredSearch<'_> {
     ) -> Result<Vec<PartialResults>> {
         let goal =
             Goal::Results { plan_id: plan.id, scope: plan.scope, basis: basis.clone(), is_batched };
-        // A text may take many rounds.
-        let outputs = self.run_task(goal, plan.scope, plan.text.is_empty()).await?;
+        let size = match plan.formula.may_need_probes() {
+            // A text may take many rounds.
+            _ if !plan.text.is_empty() => TaskSize::Large,
+            true => TaskSize::TwoRounds,
+            false => TaskSize::OneRound,
+        };
+        let outputs = self.run_task(goal, plan.scope, size).await?;
         let partials = outputs.into_iter().map(|output| match output {
             Output::Results(partial) => *partial,
             _ => unreachable!("the output is that of the goal"),
@@ -58,7 +64,8 @@ impl ScatteredSearch<'_> {
         if runs.all(|view| view.is_local() || !scope.overlaps_shard(view.run.shard)) {
             return Ok(Vec::new());
         }
-        let outputs = self.run_task(Goal::SampleSums { bit_count }, scope, true).await?;
+        let outputs =
+            self.run_task(Goal::SampleSums { bit_count }, scope, TaskSize::OneRound).await?;
         let sums = outputs.into_iter().map(|output| match output {
             Output::SampleSums(sums) => sums,
             _ => unreachable!("the output is that of the goal"),
@@ -66,12 +73,7 @@ impl ScatteredSearch<'_> {
         Ok(sums.collect())
     }
 
-    async fn run_task(
-        &self,
-        goal: Goal,
-        scope: Scope,
-        has_few_rounds: bool,
-    ) -> Result<Vec<Output>> {
+    async fn run_task(&self, goal: Goal, scope: Scope, size: TaskSize) -> Result<Vec<Output>> {
         let Self { scatter, search, ref wall_keys, snapshot, lane, ref prefetched } = *self;
         let task = Task { search: search.clone(), wall_keys: wall_keys.clone(), goal };
         let task = Arc::new(EncodedTask {
@@ -83,7 +85,7 @@ impl ScatteredSearch<'_> {
                 operation_count: snapshot.operation_count,
             }),
             lane,
-            is_small: lane == Lane::Interactive && has_few_rounds,
+            size: if lane == Lane::Interactive { size } else { TaskSize::Large },
         });
         let prefetched = prefetched.clone().filter(|old| old.is_of_catalog(&snapshot.catalog));
         let division = prefetched.unwrap_or_else(|| scatter.get_division(&snapshot.catalog).0);
@@ -155,6 +157,6 @@ fn encode_without_snapshot(
         catalog: catalog.clone(),
         hidden: None,
         lane,
-        is_small: false,
+        size: TaskSize::Large,
     })
 }

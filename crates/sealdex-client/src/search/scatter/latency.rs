@@ -1,4 +1,4 @@
-//! When a call to an owner counts as late, and how many late tasks are hedged. No I/O.
+//! Which owner is asked, when a call counts as late, and how many late tasks are hedged. No I/O.
 //! `journal/decisions/search/slow-owners.md` has the measurements.
 
 use std::time::Duration;
@@ -15,6 +15,55 @@ const MAX_LATE_DELAY: Duration = Duration::from_secs(1);
 const HEDGES_PER_TASK: f32 = 0.1;
 /// The hedges that can be saved up for a stall.
 const MAX_HEDGE_BUDGET: f32 = 256.0;
+
+/// After this long without a sample, the next one has most of the weight in a mean.
+const MEAN_DECAY_TIME: Duration = Duration::from_millis(250);
+const MIN_SAMPLE_WEIGHT: f32 = 1.0 / 32.0;
+/// Is added to each mean round trip, so that differences within one machine or rack do not count.
+const BASE_COST: Duration = Duration::from_millis(2);
+/// A later owner is never asked unless its round trip is shorter than that of an earlier one, and
+/// always if it is shorter by the square of this factor. Between those, the owners share the searches.
+const MAX_COST_FACTOR: f32 = 1.6;
+
+/// A call ends with its last task, so only tasks of one size share it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum TaskSize {
+    /// It needs at most one round with the servers.
+    OneRound,
+    TwoRounds,
+    /// It has a call of its own, whose duration is unknown.
+    Large,
+}
+
+/// The recent mean of an owner's round trips. It rises with the owner's load, pauses and distance.
+#[derive(Default)]
+pub(super) struct MeanLatency(Option<Duration>);
+
+impl MeanLatency {
+    /// `interval` is the time since the previous sample.
+    pub fn record_latency(&mut self, latency: Duration, interval: Duration) {
+        let weight =
+            (1.0 - (-interval.div_duration_f32(MEAN_DECAY_TIME)).exp()).max(MIN_SAMPLE_WEIGHT);
+        let mean = self.0.unwrap_or(latency);
+        self.0 = Some(mean.mul_f32(1.0 - weight) + latency.mul_f32(weight));
+    }
+
+    /// Returns a cost by which owners compete for one division. `fraction` is uniform from 0 to 1,
+    /// so that the coordinators do not all move to one owner at once.
+    pub fn compute_cost(&self, fraction: f32) -> Option<Duration> {
+        Some((self.0? + BASE_COST).mul_f32(MAX_COST_FACTOR.powf(fraction)))
+    }
+}
+
+/// Returns the index of the owner to ask, among some in their order of preference with these `costs`.
+/// The preferred ones of all runs are few, so a search that keeps to them has few parts.
+pub(super) fn select_owner(costs: &[Option<Duration>]) -> usize {
+    let Some(&Some(first_cost)) = costs.first() else { return 0 };
+    let later = (1..costs.len()).filter_map(|index| Some((costs[index]?, index))).min();
+    later
+        .filter(|(cost, _)| cost.mul_f32(MAX_COST_FACTOR) < first_cost)
+        .map_or(0, |(_, index)| index)
+}
 
 /// Estimates the median latency of some calls.
 pub(super) struct MedianLatency(Duration);
@@ -40,7 +89,7 @@ impl MedianLatency {
     }
 }
 
-/// For the small tasks of one coordinator, on all owners.
+/// For the tasks of one size and one coordinator, on all owners.
 #[derive(Default)]
 pub(super) struct HedgePolicy {
     pub latency: MedianLatency,
@@ -75,6 +124,35 @@ mod tests {
             let delay = latency.get_late_delay();
             assert!(expected.contains(&delay.as_millis()), "{delay:?} is not in {expected:?}");
         }
+    }
+
+    /// Returns the share of the divisions in which the second of two owners with these means is asked.
+    fn measure_second_share(millis: [u64; 2]) -> f32 {
+        let means = millis.map(|millis| MeanLatency(Some(Duration::from_millis(millis))));
+        let fractions = itertools::iproduct!(0..50_u8, 0..50_u8);
+        let choices = fractions.map(|(left, right)| {
+            let costs = [(0, left), (1, right)];
+            select_owner(
+                &costs.map(|(index, step)| means[index].compute_cost(f32::from(step) / 50.0)),
+            )
+        });
+        choices.sum::<usize>() as f32 / 2500.0
+    }
+
+    #[test]
+    fn share_of_the_other_owner_rises_with_the_latency_of_the_preferred_one() {
+        let shares = [1, 3, 5, 6, 8, 12, 400].map(|millis| measure_second_share([millis, 3]));
+        assert!(shares.is_sorted(), "{shares:?}");
+        assert_eq!((shares[1], shares[5]), (0.0, 1.0));
+        assert!((0.3..0.7).contains(&shares[3]), "{shares:?}");
+        assert_eq!(select_owner(&[None, Some(Duration::ZERO)]), 0);
+    }
+
+    #[test]
+    fn mean_of_an_unused_owner_recovers_within_a_second_of_probes() {
+        let mut mean = MeanLatency(Some(Duration::from_millis(50)));
+        (0..10).for_each(|_| mean.record_latency(Duration::ZERO, Duration::from_millis(100)));
+        assert!(mean.0 < Some(Duration::from_millis(1)), "{:?}", mean.0);
     }
 
     #[test]

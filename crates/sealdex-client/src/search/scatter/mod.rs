@@ -11,13 +11,13 @@
 //! (`search/prefetch.rs`). The call after the barrier needs no prefetch, and uses one only if it
 //! names the same segments. A coordinator prefetches only within 1 s of a barrier that passed, and a
 //! revocation returns only after that long. Under load, partitioning adds one round trip, and
-//! two calls for each owner and batch.
+//! two or three calls for each owner and batch.
 //!
 //! | A call has | How |
 //! |---|---|
 //! | The segments of the part | An owner that lacks one refuses the call |
 //! | Their hidden sets | As differences from a version that the owner has acknowledged. After a restart, an eviction or an import, as bitmaps |
-//! | The searches | The small ones of one batch share a call. A large search, or one of a phrase or a prefix, has its own. An owner combines the searches of all coordinators into its own batches |
+//! | The searches | The small ones of one batch share two calls: one for those that may need the second round, and one for the others. A large search, or one of a phrase or a prefix, has its own. An owner combines the searches of all coordinators into its own batches |
 //! | The walls | By key, and whole if the owner has not cached them |
 //!
 //! | Result | Partial result |
@@ -31,8 +31,8 @@
 //! one gateway would refuse.
 //!
 //! **Failures.** The coordinator takes a part from its owner, or else all its runs from their other
-//! owners, so each run counts exactly once. It asks those once the [`owner`] is avoided, or a small
-//! search is late by the [`latency`] of all owners. If a run has no owner left, the search is
+//! owners, so each run counts exactly once. It asks those once the [`owner`] is avoided, a small
+//! search is late by the [`latency`] of all owners, or a large one by that of its other parts. If a run has no owner left, the search is
 //! retried for 5 s and gets 503.
 
 mod call;

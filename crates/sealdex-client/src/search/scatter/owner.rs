@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::hidden_sets::SentSets;
-use super::latency::{HedgePolicy, MedianLatency};
+use super::latency::{HedgePolicy, MeanLatency, MedianLatency, TaskSize};
 use super::message::Ping;
 use crate::Result;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
@@ -25,6 +25,8 @@ const LATE_SAMPLE_WEIGHT: f32 = 1.0 / 8.0;
 const MAX_LATE_SHARE: f32 = 0.5;
 /// An avoided owner is asked this often whether it can search again.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// An owner that gets no searches is measured this often, while others do.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A gateway that has failed this many probes has probably lost its runs to others.
 const MAX_PROBES: usize = 600;
 /// How long a timer that has fired waits for the replies that a stall of this gateway has left unread.
@@ -33,7 +35,8 @@ const READ_DELAY: Duration = Duration::from_millis(2);
 /// What the owners of one coordinator share.
 #[derive(Default)]
 pub(super) struct OwnerGroup {
-    pub hedging: Mutex<HedgePolicy>,
+    /// By [`TaskSize`].
+    pub hedging: [Mutex<HedgePolicy>; 3],
     /// Rises whenever the avoidance of an owner begins or ends.
     pub generation: AtomicU64,
 }
@@ -53,6 +56,10 @@ struct ReplyTimes {
     last_time: Instant,
     /// Of the calls that the owner answers without any work.
     round_trip: MedianLatency,
+    mean_round_trip: MeanLatency,
+    /// When the last of those calls ended.
+    sample_time: Instant,
+    is_sampling: bool,
     /// A moving average over the calls with small tasks.
     late_share: f32,
 }
@@ -65,7 +72,14 @@ impl Owner {
             key,
             sent_sets: Mutex::default(),
             group,
-            replies: Mutex::new(ReplyTimes { last_time, round_trip, late_share: 0.0 }),
+            replies: Mutex::new(ReplyTimes {
+                last_time,
+                round_trip,
+                mean_round_trip: MeanLatency::default(),
+                sample_time: last_time,
+                is_sampling: false,
+                late_share: 0.0,
+            }),
             pinging: tokio::sync::Mutex::default(),
             is_avoided: watch::Sender::new(false),
         }
@@ -76,8 +90,13 @@ impl Owner {
     }
 
     /// Records a call with small tasks. Unless it `is_answered`, `latency` is only a lower bound.
-    pub fn record_small_call(self: &Arc<Self>, latency: Duration, is_answered: bool) {
-        let mut hedging = self.group.hedging.lock();
+    pub fn record_small_call(
+        self: &Arc<Self>,
+        size: TaskSize,
+        latency: Duration,
+        is_answered: bool,
+    ) {
+        let mut hedging = self.group.hedging[size as usize].lock();
         let is_late = latency >= hedging.latency.get_late_delay();
         hedging.latency.record_latency(latency, is_answered);
         drop(hedging);
@@ -114,7 +133,24 @@ impl Owner {
     }
 
     fn record_round_trip(&self, start_time: Instant) {
-        self.replies.lock().round_trip.record_latency(start_time.elapsed(), true);
+        let (replies, now) = (&mut *self.replies.lock(), Instant::now());
+        replies.round_trip.record_latency(now - start_time, true);
+        replies.mean_round_trip.record_latency(now - start_time, now - replies.sample_time);
+        replies.sample_time = now;
+    }
+
+    /// See [`MeanLatency::compute_cost`]. If searches have not measured the owner lately, a ping does.
+    pub fn draw_cost(self: &Arc<Self>) -> Option<Duration> {
+        let replies = &mut *self.replies.lock();
+        if replies.sample_time.elapsed() >= SAMPLE_INTERVAL && !replies.is_sampling {
+            replies.is_sampling = true;
+            let owner = self.clone();
+            self.cluster.spawn_task(async move {
+                _ = owner.send_ping(false).await.inspect_err(|_| owner.avoid_owner(PROBE_INTERVAL));
+                owner.replies.lock().is_sampling = false;
+            });
+        }
+        replies.mean_round_trip.compute_cost(rand::random())
     }
 
     pub fn get_silence_delay(&self) -> Duration {
@@ -200,10 +236,12 @@ mod tests {
         let (cluster, key) = (client.0.cluster.clone(), client.get_fingerprint());
         let owner = Arc::new(Owner::new(cluster, key, Arc::default()));
         for millis in [10, 10, 900].into_iter().cycle().take(90) {
-            owner.record_small_call(Duration::from_millis(millis), true);
+            owner.record_small_call(TaskSize::OneRound, Duration::from_millis(millis), true);
             assert!(!owner.is_avoided());
         }
-        (0..4).for_each(|_| owner.record_small_call(Duration::from_millis(900), false));
+        (0..4).for_each(|_| {
+            owner.record_small_call(TaskSize::OneRound, Duration::from_millis(900), false)
+        });
         assert!(owner.is_avoided());
     }
 }

@@ -8,21 +8,29 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::future::{BoxFuture, Either, select, try_join_all};
 use futures::{FutureExt, TryFutureExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use sealdex_protocol::KeyFingerprint;
 use smallvec::{SmallVec, smallvec};
-use tokio::time::{Instant, sleep};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::call::{EncodedTask, PartCaller};
+use super::latency::{TaskSize, select_owner};
 use super::message::Output;
 use super::owner::{Owner, OwnerGroup, PROBE_INTERVAL};
-use crate::cluster::{OPERATION_TIMEOUT, POLL_INTERVAL};
+use crate::cluster::OPERATION_TIMEOUT;
 use crate::search::scope::Scope;
 use crate::snapshot::{CatalogView, Snapshots};
 use crate::{Error, Result};
 
-/// A small task is hedged after this long whatever the budget. Its owner may be cut off from the servers.
-const MAX_SMALL_TASK_TIME: Duration = Duration::from_secs(1);
+/// Any task is late after this long, and a small one is hedged whatever the budget. Its owner may be
+/// cut off from the servers.
+const MAX_TASK_TIME: Duration = Duration::from_secs(1);
+/// A large task is late in one part after this multiple of the time in which another part has ended it.
+const LATE_PART_FACTOR: u32 = 3;
+/// Searches share a division for this long. Then the owners' latencies decide again.
+const DIVISION_LIFETIME: Duration = Duration::from_millis(40);
 
 type Outputs = SmallVec<[Output; 1]>;
 
@@ -109,7 +117,7 @@ impl Scatter {
             let counts = parts.map(|indexes| indexes.iter().map(count_run).sum());
             CachedDivision {
                 generation,
-                expiry_time: now + POLL_INTERVAL,
+                expiry_time: now + DIVISION_LIFETIME,
                 max_document_count: counts.max().unwrap_or(0),
                 division: division.into(),
             }
@@ -117,8 +125,8 @@ impl Scatter {
         (cached.division.clone(), cached.max_document_count)
     }
 
-    /// Gives each run at `run_indexes` to its first owner that is not among `asked_owners`, and if
-    /// possible not avoided.
+    /// Gives each run at `run_indexes` to an owner that is not among `asked_owners`, and if possible
+    /// not avoided. Among those of the best rank, their recent latency decides.
     pub(super) fn divide_runs(
         &self,
         catalog: &Arc<CatalogView>,
@@ -127,18 +135,33 @@ impl Scatter {
     ) -> Division {
         let mut owners = self.owners.lock();
         let (mut indexes_by_owner, mut orphaned_indexes) = (HashMap::default(), Vec::new());
+        let mut costs = HashMap::default();
         for &index in run_indexes {
-            let keys = self.snapshots.list_owners(&catalog.runs[index].run).into_iter();
-            let is_avoided = |key: &_| owners.get(key).is_some_and(|owner| owner.is_avoided());
-            match keys.filter(|key| !asked_owners.contains(key)).min_by_key(is_avoided) {
-                Some(key) => indexes_by_owner.entry(key).or_insert_with(Vec::new).push(index),
+            let holders = self.snapshots.rank_holders(&catalog.runs[index].run).into_iter();
+            let holders =
+                holders.filter(|(_, key)| !asked_owners.contains(key)).map(|(rank, key)| {
+                    let create_owner = || {
+                        Arc::new(Owner::new(
+                            self.snapshots.cluster.clone(),
+                            key,
+                            self.group.clone(),
+                        ))
+                    };
+                    (rank, owners.entry(key).or_insert_with(create_owner).clone())
+                });
+            let best = holders.min_set_by_key(|(rank, owner)| (owner.is_avoided(), *rank));
+            let get_cost = |(_, owner): &(_, Arc<Owner>)| {
+                *costs.entry(owner.key).or_insert_with(|| owner.draw_cost())
+            };
+            match best.get(select_owner(&Vec::from_iter(best.iter().map(get_cost)))) {
+                Some((_, owner)) => {
+                    indexes_by_owner.entry(owner.key).or_insert_with(Vec::new).push(index)
+                }
                 None => orphaned_indexes.push(index),
             }
         }
         let parts = indexes_by_owner.into_iter().map(|(key, run_indexes)| {
-            let create_owner =
-                || Arc::new(Owner::new(self.snapshots.cluster.clone(), key, self.group.clone()));
-            let owner = owners.entry(key).or_insert_with(create_owner).clone();
+            let owner = owners[&key].clone();
             Part {
                 is_last_resort: owner.is_avoided(),
                 caller: PartCaller::new(owner, run_indexes),
@@ -165,18 +188,24 @@ impl Scatter {
             }
             let parts = division.parts.iter();
             let needed = parts.filter(|part| part.caller.run_indexes.iter().any(is_needed));
-            let outputs = try_join_all(needed.map(|part| self.run_in_part(part, task, scope)));
+            let (start_time, shortest_time) = (Instant::now(), &SetOnce::new());
+            let outputs = try_join_all(needed.map(|part| {
+                let outputs = self.run_in_part(part, task, scope, shortest_time);
+                outputs.inspect_ok(move |_| _ = shortest_time.set(start_time.elapsed()))
+            }));
             Ok(outputs.await?.into_iter().flatten().collect())
         };
         gathering.boxed()
     }
 
-    /// Returns the output of the part's owner, or else those of its whole fallback.
+    /// Returns the output of the part's owner, or else those of its whole fallback. `shortest_time`
+    /// is set when the first part has ended the task.
     async fn run_in_part(
         &self,
         part: &Part,
         task: &Arc<EncodedTask>,
         scope: Scope,
+        shortest_time: &SetOnce<Duration>,
     ) -> Result<Outputs> {
         let owner = &part.caller.owner;
         let mut call = pin!(part.caller.run_task(task).inspect_err(|error| {
@@ -185,10 +214,23 @@ impl Scatter {
             }
         }));
         let wait_until_late = async {
-            let delay = self.group.hedging.lock().begin_task();
-            sleep(delay).await;
-            if !self.group.hedging.lock().try_hedge() {
-                sleep(MAX_SMALL_TASK_TIME.saturating_sub(delay)).await;
+            let hedging = &self.group.hedging[task.size as usize];
+            let delay = hedging.lock().begin_task();
+            if task.size != TaskSize::Large {
+                sleep(delay).await;
+                if !hedging.lock().try_hedge() {
+                    sleep(MAX_TASK_TIME.saturating_sub(delay)).await;
+                }
+                return;
+            }
+            let lag_behind_other_parts = async {
+                let shortest_time = *shortest_time.wait().await;
+                let late_time = (LATE_PART_FACTOR * shortest_time).max(owner.get_silence_delay());
+                sleep(late_time - shortest_time).await;
+            };
+            _ = timeout(MAX_TASK_TIME, lag_behind_other_parts).await;
+            while !hedging.lock().try_hedge() {
+                sleep(MAX_TASK_TIME).await;
             }
         };
         let wait_for_stall = async {
@@ -196,7 +238,7 @@ impl Scatter {
                 biased;
                 () = owner.wait_until_avoided(), if !part.is_last_resort => {}
                 () = owner.wait_for_silence(owner.get_silence_delay()) => owner.avoid_owner(Duration::ZERO),
-                () = wait_until_late, if task.is_small => {}
+                () = wait_until_late => {}
             }
         };
         let run_fallback = || {

@@ -290,6 +290,18 @@ async fn owner_that_answers_pings_but_no_part_is_avoided_and_later_asked_again()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_search_asks_the_other_owner_if_one_answers_only_pings() {
+    let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
+    let request_count = stall_parts(&cluster.get_client(1));
+    // A traced search joins no batch.
+    let request = SearchRequest { trace: true, ..create_search("half0") };
+    let client = cluster.get_client(0);
+    let results = timeout(Duration::from_secs(60), client.search(request)).await;
+    assert_eq!(results.expect("no hedge was sent").unwrap().count() as usize, DOCUMENT_COUNT / 2);
+    assert_eq!(request_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn revoked_owner_gets_no_query_from_a_coordinator_that_is_cut_off_from_the_log() {
     let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
     let [client, revoked] = [0, 1].map(|index| cluster.get_client(index));
