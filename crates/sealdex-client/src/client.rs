@@ -109,6 +109,10 @@ impl StartingGateway {
         register_question::<ReadMarks>(&snapshots);
         Controller::start(snapshots.clone(), zone, indexer.partition_threshold_bytes)?;
         snapshots.start_following();
+        // After a restart, the new lease replaces that of the previous process.
+        let fingerprint = snapshots.cluster.context.fingerprint.0;
+        let holder = u64::from_le_bytes(std::array::from_fn(|index| fingerprint[index]));
+        snapshots.cluster.start_read_lease(holder, indexer.get_max_pin_age());
         Client::assemble(snapshots, indexer, shutdown)
     }
 }
@@ -120,6 +124,7 @@ impl Client {
         cluster.run_barrier().await?;
         let snapshots = Arc::new(Snapshots::new(cluster, None));
         snapshots.start_following();
+        snapshots.cluster.start_read_lease(rand::random(), config.indexer.get_max_pin_age());
         Self::assemble(snapshots, config.indexer, shutdown)
     }
 

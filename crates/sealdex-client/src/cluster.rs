@@ -1,6 +1,7 @@
 //! The connection to a cluster, which joins the parts of `sealdex-replica` and the memory budget.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::command::{Rejection, Task};
@@ -64,6 +65,11 @@ impl Cluster {
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.context.spawn_task(task);
+    }
+
+    /// Makes the servers keep the catalogs that this client pins. See [`Servers::renew_read_lease`].
+    pub fn start_read_lease(&self, holder: u64, max_pin_age: Duration) {
+        self.spawn_task(self.servers.clone().renew_read_lease(holder, max_pin_age));
     }
 
     /// Awaits `task` on the runtime of small searches. See [`Context::spawn_in_foreground`].

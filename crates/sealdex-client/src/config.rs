@@ -81,6 +81,12 @@ impl Default for IndexerConfig {
 }
 
 impl IndexerConfig {
+    /// Returns how long a reader can keep the files of a replaced catalog. That is half of the least
+    /// time that the schedule of merges leaves before the purge deadline.
+    pub(crate) fn get_max_pin_age(&self) -> std::time::Duration {
+        std::time::Duration::from_secs(self.purge_deadline_seconds) / 16
+    }
+
     pub(crate) fn get_build_options(&self) -> BuildOptions {
         BuildOptions {
             resident_keyword_count: self.resident_keyword_count,

@@ -63,8 +63,8 @@ impl StoredDocument {
 }
 
 impl Client {
-    /// Streams the content of this version of `document`. The stream fails if the version is
-    /// replaced or deleted, and then purged, before the end.
+    /// Streams the content of this version of `document`. The stream keeps it on the servers, but
+    /// fails if the version was replaced or deleted, and then purged, before this call.
     pub fn read_content(&self, document: &StoredDocument) -> BoxStream<'static, Result<Bytes>> {
         self.read_frames(document.get_body_source(), u64::MAX, Lane::Bulk)
     }
@@ -117,9 +117,15 @@ impl Client {
         let frame_count = length.min(max_bytes).div_ceil(FRAME_BYTES as u64) as usize;
         let expected_hash = source.expected_hash;
         let (client, source) = (self.clone(), Arc::new(source));
-        let reads = stream::iter(0..frame_count).map(move |index| {
+        // Each read holds the pin, so that it ends with the last one and not with the stream.
+        let pins =
+            std::iter::repeat_n(self.0.snapshots.get_cached_catalog().pin.clone(), frame_count);
+        let reads = stream::iter(pins.enumerate()).map(move |(index, pin)| {
             let (client, source) = (client.clone(), source.clone());
-            let read = tokio::spawn(async move { client.read_frame(&source, index, lane).await });
+            let read = tokio::spawn(async move {
+                let _pin = pin;
+                client.read_frame(&source, index, lane).await
+            });
             let read = AbortOnDropHandle::new(read);
             async { read.await? }
         });

@@ -131,7 +131,7 @@ impl Client {
             let (settings, snapshot) = retry_operation(|| async {
                 cluster.run_barrier().await?;
                 // The session does not keep the objects of runs that were replaced before it.
-                client.0.snapshots.require_latest_catalog();
+                client.0.snapshots.finish_transition().await;
                 loop {
                     let settings = SettingsSnapshot::capture(&cluster);
                     let snapshot = client.0.snapshots.lock_snapshot().await?;

@@ -15,6 +15,7 @@ pub mod message;
 pub mod pack;
 pub mod placement;
 pub mod proposal;
+pub mod read_lease;
 pub mod recovery;
 pub mod removal;
 mod replica_groups;

@@ -93,6 +93,9 @@ impl Request {
                 | StorageRequest::Verify { .. }
                 | StorageRequest::ScrubSegment { .. }
                 | StorageRequest::KeepReplicas(_)
+                | StorageRequest::SetReadLease { .. }
+                | StorageRequest::ListLeasedVersions
+                | StorageRequest::ListGarbageAfter { .. }
                 | StorageRequest::WriteChunk { .. }
                 | StorageRequest::FinishSegment(_),
             ) => role == Role::Gateway,

@@ -77,9 +77,11 @@ impl StorageRequest {
                 let length = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
                 ReplyLimits::for_fields_and_strings(0, length as usize)
             }
-            Self::Verify { .. } | Self::ListGarbage { .. } => {
-                ReplyLimits::for_fields(LIST_REPLY_BYTES)
-            }
+            Self::Verify { .. }
+            | Self::ListGarbage { .. }
+            | Self::ListGarbageAfter { .. }
+            | Self::SetReadLease { .. }
+            | Self::ListLeasedVersions => ReplyLimits::for_fields(LIST_REPLY_BYTES),
             Self::CheckSpace
             | Self::WriteFragment { .. }
             | Self::WriteChunk { .. }

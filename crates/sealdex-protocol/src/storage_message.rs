@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::FileId;
+use crate::read_lease::ReadLease;
 use crate::{ObjectId, SegmentId, ServerId, SessionId};
 
 /// Bytes in each chunk of a segment transfer, except the last.
@@ -31,8 +32,8 @@ pub enum StorageRequest {
     FinishSegment(NewFile),
     /// Asks for the session under which a file was stored.
     GetSession(FileKey),
-    /// Asks for some of the files that the server considers garbage. Those that have just become
-    /// garbage are included only if `includes_recent`. The server keeps `deposit`.
+    /// Asks for some of the files that the server considers garbage. Those that a reader may
+    /// still need are included only if `includes_recent`. The server keeps `deposit`.
     ListGarbage { includes_recent: bool, deposit: StoredHead },
     /// Deletes those of the files that the server still considers garbage. Only for gateways.
     DeleteFiles(Vec<(FileKey, SessionId)>),
@@ -41,6 +42,13 @@ pub enum StorageRequest {
     /// Makes the server hold a replica of these segments for the next minute, because the gateway
     /// does not reach their other holders.
     KeepReplicas(Vec<SegmentId>),
+    /// Replaces the lease of the client `holder`, or ends it. From cluster version 11.
+    SetReadLease { holder: u64, lease: Option<ReadLease> },
+    /// Asks for the catalog versions that leases cover. From cluster version 11.
+    ListLeasedVersions,
+    /// Like `ListGarbage` with `includes_recent`, for the first files that follow `after` in the
+    /// order of their keys. From cluster version 11.
+    ListGarbageAfter { after: Option<FileKey>, deposit: StoredHead },
 }
 
 /// The successful response to a [`StorageRequest`].
@@ -56,6 +64,8 @@ pub enum StorageResponse {
     Garbage { files: Vec<(FileKey, SessionId)>, deposits: Vec<StoredHead> },
     /// Answers the other requests.
     Done,
+    /// Answers [`StorageRequest::SetReadLease`] and [`StorageRequest::ListLeasedVersions`].
+    LeasedVersions(Vec<Range<u64>>),
 }
 
 /// A gateway's head, which a server keeps beside its files, where no leader can roll it back. Only a

@@ -28,8 +28,8 @@ pub use log::{
 };
 pub use proposal::{FencedProposal, Maintenance, MaintenanceSetting, Reorganization};
 pub use servers::{
-    Assignment, Extent, Extents, FailedServers, FalseHolders, Fanout, Layouts, ObjectWriter,
-    Payload, SegmentIndexes, SegmentReply, Servers,
+    Assignment, CatalogPin, Extent, Extents, FailedServers, FalseHolders, Fanout, Layouts,
+    ObjectWriter, Payload, SegmentIndexes, SegmentReply, Servers,
 };
 pub use tasks::{OPERATION_TIMEOUT, POLL_INTERVAL, retry_operation, run_blocking};
 

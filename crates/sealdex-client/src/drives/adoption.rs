@@ -113,7 +113,7 @@ impl Client {
         let session = cluster.open_session(Task::Scan).await?;
         retry_operation(|| cluster.run_barrier()).await?;
         // The session does not keep the objects of runs that were replaced before it.
-        self.0.snapshots.require_latest_catalog();
+        self.0.snapshots.finish_transition().await;
         let FileEntries { rows, source } = self.load_written_entries().await?;
         cluster.log.fix_scan(&session).await?;
         let start = Adoption::from_view(&rows);

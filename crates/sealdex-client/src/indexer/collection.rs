@@ -128,8 +128,8 @@ impl Indexer {
         Ok(record_setting(&self.cluster, setting, expected_version, &bytes).await?.is_ok())
     }
 
-    /// Rewrites the packs in `scope` without the contents that are dead now. It waits for the scans
-    /// and the other tasks that keep a pack, but not beyond `deadline`.
+    /// Rewrites the packs in `scope` without the contents that are dead now. It waits for their
+    /// readers, and until `deadline` for the scans and the other tasks that keep a pack.
     pub async fn collect_contents(
         &self,
         scope: CollectionScope,
@@ -151,6 +151,8 @@ impl Indexer {
         while start < Address::MAX {
             let mark =
                 Arc::new(retry_operation(|| self.mark_contents(start, max_range_count)).await?);
+            // The snapshots of earlier catalogs may have documents whose contents are dead by now.
+            self.wait_for_readers(self.snapshots.get_latest_version()).await?;
             // The next window begins with the pack in which this one ends.
             let end = mark.live.window_end;
             let next_pack = mark.packs.iter_overlapping(end..Address::MAX).next();

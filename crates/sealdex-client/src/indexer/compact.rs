@@ -30,8 +30,8 @@ impl Client {
     }
 
     /// Seals the tail, merges each shard into one run, and removes the documents that were deleted
-    /// or replaced before the call from the servers' files. It waits for scans in progress. A
-    /// server that is marked as down removes them when it returns.
+    /// or replaced before the call from the servers' files. It waits for scans in progress, and for
+    /// the unread results, hits and contents of earlier searches. A server that is marked as down removes them when it returns.
     pub async fn compact(&self) -> Result<()> {
         let indexer = &self.0.indexer;
         self.seal().await?;

@@ -98,7 +98,12 @@ impl Indexer {
         let cluster = &self.cluster;
         // Servers keep the state of the last checkpoint and every later command.
         cluster.log.commit_checkpoint().await?;
-        let earlier = self.wait_for_import_reads().await;
+        let mut earlier = self.wait_for_import_reads().await;
+        if cluster.servers.has_read_leases() {
+            // What becomes garbage after this state may have readers for which this does not wait.
+            let state = earlier.get_or_insert_with(|| cluster.read_state(ClusterState::clone));
+            self.wait_for_readers(state.catalog.version).await?;
+        }
         let request = &Request::Purge { index: cluster.get_index() };
         let (membership, deadline) = (cluster.get_membership(), Instant::now() + timeout);
         let members = membership.members.iter();
@@ -113,6 +118,11 @@ impl Indexer {
             PurgeOutcome::Purged | PurgeOutcome::Down => None,
         });
         Ok(errors.collect())
+    }
+
+    /// Waits until no client reads a catalog before `version`, for as long as the purge deadline allows.
+    pub(super) async fn wait_for_readers(&self, version: u64) -> Result<()> {
+        Ok(self.cluster.servers.wait_for_readers(version, self.config.get_max_pin_age()).await?)
     }
 
     /// Gives running imports time to read the deletes in the objects of sealed updates. If any is still

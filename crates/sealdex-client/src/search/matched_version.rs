@@ -14,7 +14,7 @@ pub struct MatchedVersion {
     pub(super) matches: Arc<Matches>,
     pub(super) candidate: Candidate,
     /// Makes the servers keep the content until this and the document that was read from it are
-    /// dropped. A hit has none, so it must be read soon.
+    /// dropped. A hit has none, and relies on the pin of its catalog.
     pub(super) session: Option<Arc<SessionGuard>>,
 }
 

@@ -110,8 +110,8 @@ impl Client {
         Ok((snapshot, sets.buffered(MAX_CONCURRENT_SEARCHES).map(|result| result?)))
     }
 
-    /// Makes `request`, and the requests that are cloned from it, search one current snapshot. They
-    /// must run soon, because servers delete the segments of replaced runs.
+    /// Makes `request`, and the requests that are cloned from it, search one current snapshot. A
+    /// purge waits until they are dropped, for up to a sixteenth of its deadline.
     pub async fn pin_snapshot(&self, request: &mut SearchRequest) -> Result<()> {
         self.pin_with_session(request, None).await
     }
@@ -121,6 +121,9 @@ impl Client {
     pub async fn pin_versions(&self, request: &mut SearchRequest) -> Result<()> {
         let cluster = &self.0.cluster;
         let session = Arc::new(cluster.open_session(Task::Scan).await?);
+        retry_operation(|| cluster.run_barrier()).await?;
+        // The session does not keep the objects of runs that were replaced before it.
+        self.0.snapshots.finish_transition().await;
         self.pin_with_session(request, Some(session.clone())).await?;
         Ok(cluster.log.fix_scan(&session).await?)
     }
@@ -164,9 +167,6 @@ impl Client {
                 Box::pin(wait_for_migration(self, search)).await?;
             }
             retry_operation(|| cluster.run_barrier()).await?;
-            // Servers soon delete the segments of replaced runs, and a scan does not keep the objects
-            // of runs that were replaced before it.
-            snapshots.require_latest_catalog();
             let snapshot = snapshots.retry_read(|| snapshots.lock_snapshot()).await?;
             if snapshots.get_migration_epoch() == epoch {
                 return Ok(CapturedSnapshot::new(&snapshot));

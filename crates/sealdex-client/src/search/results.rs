@@ -203,6 +203,8 @@ impl SearchResults {
             return Ok(Self::from_page(ids, all.len(), None, matches.trace));
         }
         let trace = std::mem::take(&mut matches.trace);
+        // The IDs are in memory, so a slow reader of the stream delays no purge.
+        matches.catalog = matches.catalog.remove_pin();
         let state = (matches, Candidate::default());
         let batches = stream::try_unfold(state, |(matches, start)| async move {
             let batch = matches.list_candidates(start, MAX_BATCH_IDS);

@@ -1,11 +1,12 @@
 //! Reads the versions that a search has matched, whatever replaces them afterwards.
 
+use std::sync::Arc;
+
 use sealdex_transport::Lane;
 
 use super::matched_version::MatchedVersion;
 use super::matches::Candidate;
 use super::request::{PreparedSearch, SearchRequest};
-use crate::cluster::retry_operation;
 use crate::{Client, Result, StoredDocument};
 
 impl Client {
@@ -25,7 +26,11 @@ impl Client {
             ..PreparedSearch::new(&self.0.cluster.keys, request)?
         };
         let results = self.run_prepared_search(search).await?;
-        let matches = results.matches.expect("`keeps_matches` is set");
+        let mut matches = results.matches.expect("`keeps_matches` is set");
+        // An export can take hours, and needs no segment from now on.
+        if let Some(matches) = Arc::get_mut(&mut matches).filter(|_| session.is_some()) {
+            matches.catalog = matches.catalog.remove_pin();
+        }
         let mut start = Candidate::default();
         Ok(std::iter::from_fn(move || {
             let candidate = matches.list_candidates(start, 1).pop()?;
@@ -40,7 +45,9 @@ impl Client {
         let cluster = &self.0.cluster;
         let lane = if session.is_some() { Lane::Bulk } else { Lane::Large };
         let record = match matches.get_run(*source) {
-            Some(run) => retry_operation(|| run.read_record(cluster, *ordinal, lane)).await?,
+            Some(run) => {
+                self.0.snapshots.retry_read(|| run.read_record(cluster, *ordinal, lane)).await?
+            }
             None => matches.tail[*ordinal as usize].record.clone(),
         };
         Ok(match session {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
+use sealdex_replica::CatalogPin;
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
 use sealdex_text::ANALYZER_VERSION;
 use sealdex_transport::Lane;
@@ -27,6 +28,8 @@ const SAMPLE_DEPTH: u8 = 4;
 #[derive(Default)]
 pub(crate) struct CatalogView {
     pub source: Arc<Catalog>,
+    /// Keeps the runs and their contents on the servers. `None` before the first snapshot.
+    pub pin: Option<Arc<CatalogPin>>,
     /// The runs of documents.
     pub runs: Vec<RunView>,
     pub row_runs: Vec<RunView>,
@@ -47,14 +50,15 @@ pub(crate) struct CatalogView {
 }
 
 impl CatalogView {
-    /// Builds the view of `source`, loading only the deletion deltas that `self` lacks.
+    /// Builds the view of the catalog of `pin`, loading only the deletion deltas that `self` lacks.
     pub(super) async fn advance_to(
         &self,
         cluster: &Arc<Cluster>,
         table_store: &Arc<TableStore>,
-        source: Arc<Catalog>,
+        pin: Arc<CatalogPin>,
         locality: &Locality,
     ) -> Result<Self> {
+        let source = pin.catalog.clone();
         let runs = source.runs.iter().map(|run| {
             let earlier = self.get_run(run.id).or_else(|| self.find_row_run(run.id));
             RunView::open(cluster, table_store, run, earlier)
@@ -86,6 +90,7 @@ impl CatalogView {
         let mut view = Self {
             migration_state,
             source,
+            pin: Some(pin),
             runs,
             row_runs,
             stored_document_count,
@@ -115,6 +120,7 @@ impl CatalogView {
         }
         let mut view = Self {
             source: self.source.clone(),
+            pin: self.pin.clone(),
             runs: self.runs.clone(),
             row_runs: self.row_runs.clone(),
             stored_document_count: self.stored_document_count,
@@ -146,12 +152,18 @@ impl CatalogView {
             run_indexes: runs.iter().map(|view| view.run.id).zip(0..).collect(),
             runs,
             source: self.source.clone(),
+            pin: self.pin.clone(),
             stored_document_count: self.stored_document_count,
             sample_runs: self.sample_runs.clone(),
             sample_depth: self.sample_depth,
             is_loaded: true.into(),
             ..Self::default()
         }
+    }
+
+    /// Returns this loaded view for a reader that needs no file, or whose scan keeps the files.
+    pub fn remove_pin(&self) -> Arc<Self> {
+        Arc::new(Self { pin: None, ..self.create_subset(self.runs.clone()) })
     }
 
     /// Returns the subset with the local runs of this loaded view.

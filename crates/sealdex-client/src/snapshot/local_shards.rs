@@ -1,5 +1,6 @@
 //! The runs whose indexes a gateway holds once gateways divide them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,8 +13,8 @@ use sealdex_protocol::catalog::Run;
 use super::run::{IndexCell, RunView};
 use crate::ownership::{SAMPLE_SLOT, get_slot_index};
 
-/// Servers keep a replaced segment at least this long, so another gateway's snapshot may name it.
-const REPLACED_RUN_GRACE: Duration = Duration::from_secs(if cfg!(test) { 3 } else { 15 });
+/// After a slot has moved, other gateways may route by their earlier table of owners for this long.
+const MOVED_SLOT_GRACE: Duration = Duration::from_secs(if cfg!(test) { 3 } else { 15 });
 
 /// A set of slots of the table of owners.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +50,8 @@ struct HeldIndex {
     run: Option<RunView>,
     /// `None` while the latest catalog has it as one.
     expiry: Option<Instant>,
+    /// Set once the run has left the catalog, to the versions that may list it. Replaces `expiry`.
+    replaced_versions: Option<Range<u64>>,
 }
 
 impl HeldIndexes {
@@ -62,22 +65,25 @@ impl HeldIndexes {
 
     /// Returns the index for a view in which `segment` has become local.
     pub(super) fn acquire_index(&self, segment: SegmentId) -> IndexCell {
-        self.hold_index(segment, REPLACED_RUN_GRACE)
+        self.hold_index(segment, MOVED_SLOT_GRACE)
     }
 
-    /// Holds the local ones of `runs`, which are those of the latest catalog, and releases the
-    /// earlier ones after the grace period.
-    pub(super) fn hold_runs(&self, runs: &[RunView]) {
+    /// Holds the local ones of `runs`, which are those of the latest catalog `version`, and marks the others for release.
+    pub(super) fn hold_runs(&self, runs: &[RunView], version: u64) {
         let mut indexes = self.0.lock();
+        let ids = HashSet::from_iter(runs.iter().map(|view| view.run.id));
         let local = runs.iter().filter(|view| view.is_local() && view.run.has_segment());
         let segments = HashSet::from_iter(local.clone().map(|view| view.run.segment.id));
-        let expiry = Instant::now() + REPLACED_RUN_GRACE;
+        let expiry = Instant::now() + MOVED_SLOT_GRACE;
         for (_, held) in indexes.iter_mut().filter(|(segment, _)| !segments.contains(*segment)) {
             held.expiry.get_or_insert(expiry);
+            if let Some(view) = held.run.as_ref().filter(|view| !ids.contains(&view.run.id)) {
+                held.replaced_versions.get_or_insert(view.run.version..version);
+            }
         }
         indexes.extend(local.map(|view| {
-            let cell = view.get_index_cell().clone();
-            (view.run.segment.id, HeldIndex { cell, run: Some(view.clone()), expiry: None })
+            let (cell, run) = (view.get_index_cell().clone(), Some(view.clone()));
+            (view.run.segment.id, HeldIndex { cell, run, expiry: None, replaced_versions: None })
         }));
     }
 
@@ -95,10 +101,13 @@ impl HeldIndexes {
         runs.filter(|view| view.is_searchable()).map(|view| view.run.segment.id).collect()
     }
 
-    /// Returns whether it has released any index.
-    pub(super) fn release_expired(&self) -> bool {
+    /// Returns whether it has released any index. `is_pinned` tests a range of catalog versions.
+    pub(super) fn release_expired(&self, is_pinned: impl Fn(Range<u64>) -> bool) -> bool {
         let now = Instant::now();
-        let is_expired = |held: &HeldIndex| held.expiry.is_some_and(|expiry| expiry <= now);
+        let is_expired = |held: &HeldIndex| match &held.replaced_versions {
+            Some(versions) => !is_pinned(versions.clone()),
+            None => held.expiry.is_some_and(|expiry| expiry <= now),
+        };
         // They are freed after the lock is released.
         let expired = Vec::from_iter(self.0.lock().extract_if(|_, held| is_expired(held)));
         !expired.is_empty()

@@ -107,6 +107,8 @@ pub(crate) struct Snapshots {
     prepared_catalog: parking_lot::Mutex<Option<Arc<CatalogView>>>,
     /// The lowest catalog version that a snapshot may keep.
     required_version: AtomicU64,
+    /// The records that `current` has applied since its catalog was replaced.
+    kept_record_bytes: AtomicU64,
     migration: MigrationTracker,
     /// Held while the changes to `current` are loaded and applied.
     pub advancing: Mutex<()>,
@@ -134,6 +136,7 @@ impl Snapshots {
             replaced_catalog: parking_lot::Mutex::default(),
             prepared_catalog: parking_lot::Mutex::default(),
             required_version: AtomicU64::new(0),
+            kept_record_bytes: AtomicU64::new(0),
             migration: MigrationTracker::default(),
             advancing: Mutex::default(),
             current: RwLock::default(),
@@ -150,7 +153,8 @@ impl Snapshots {
                 }
                 follower.cluster.update_cache.remove_expired();
                 follower.release_replaced_catalog();
-                if follower.get_locality().indexes.release_expired() {
+                let is_pinned = |versions| follower.cluster.servers.is_catalog_pinned(versions);
+                if follower.get_locality().indexes.release_expired(is_pinned) {
                     follower.trim_cache(&follower.loaded_catalog.lock().await.clone());
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -240,17 +244,17 @@ impl Snapshots {
 
     async fn advance_catalog(&self) -> Result<Arc<CatalogView>> {
         let mut loaded = self.loaded_catalog.lock().await;
-        let source = self.cluster.read_state(|state| state.catalog.clone());
+        let pin = self.cluster.servers.pin_catalog();
         let locality = &self.get_locality();
-        let catalog = match Arc::ptr_eq(&loaded.source, &source) {
+        let catalog = match Arc::ptr_eq(&loaded.source, &pin.catalog) {
             true => loaded.clone().apply_locality(locality),
             false => {
-                loaded.advance_to(&self.cluster, &self.table_store, source, locality).await?.into()
+                loaded.advance_to(&self.cluster, &self.table_store, pin, locality).await?.into()
             }
         };
         if !Arc::ptr_eq(&catalog, &loaded) {
             if locality.generation > 0 {
-                locality.indexes.hold_runs(&catalog.runs);
+                locality.indexes.hold_runs(&catalog.runs, catalog.source.version);
             }
             self.trim_cache(&catalog);
         }
@@ -326,9 +330,11 @@ impl Snapshots {
         let superseded = self.current.read().await.prepare_updates(&catalog, &mut updates);
         let superseded = superseded.resolve_ordinals(&self.cluster, &catalog).await?;
         let mut snapshot = self.current.write().await;
+        let (previous_version, version) = (snapshot.catalog.source.version, catalog.source.version);
         snapshot.apply_updates(index, catalog.clone(), updates, superseded);
         self.update_epoch(&snapshot);
         self.set_cached_catalog(catalog);
+        self.record_advance(&entries, previous_version, version);
         Ok(())
     }
 

@@ -28,7 +28,7 @@ use super::row_table::RowTable;
 use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable, TableKeystreams};
 use super::table_store::TableStore;
-use crate::cluster::{Cluster, Extents, Layouts, run_blocking};
+use crate::cluster::{Cluster, Extents, run_blocking};
 use crate::record::Record;
 use crate::{Error, Result};
 
@@ -225,8 +225,6 @@ pub(crate) struct RunView {
     /// The ordinals of the documents that a seal or an import deleted or replaced.
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
-    /// The layouts of the data when the run was opened.
-    layouts: Arc<Layouts>,
     table_store: Arc<TableStore>,
     table: Arc<LoadCell<Arc<RunTable>>>,
     /// `None` unless the run [`Self::is_local`].
@@ -257,7 +255,6 @@ impl RunView {
         let deleted = Arc::new(FixedBitSet::with_capacity(descriptor.document_count as usize));
         Ok(Self {
             run: run.clone(),
-            layouts: Arc::new(cluster.servers.get_layouts(descriptor.data.iter_objects())),
             descriptor,
             deleted,
             deleted_count: 0,
@@ -301,7 +298,7 @@ impl RunView {
         let extents = self.descriptor.content_table.as_ref().ok_or_else(|| Error::Unavailable {
             reason: format!("run {} has a released format, which a merge rewrites", self.run.id),
         })?;
-        let table = cluster.servers.read_extents_with(extents, &self.layouts, Lane::Bulk).await?;
+        let table = read_pinned_extents(cluster, extents, Lane::Bulk).await?;
         let deleted = self.deleted.clone();
         run_blocking(16 * table.len(), move || decode_live_addresses(&table, &deleted)).await?
     }
@@ -561,11 +558,14 @@ impl RunView {
         length: u64,
         lane: Lane,
     ) -> Result<Bytes> {
-        let extents = self.descriptor.data.slice(offset, length);
-        // A search goes on after a merge has replaced the run. Other readers move to the new run.
-        let earlier = if lane == Lane::Large { &self.layouts } else { &Layouts::default() };
-        Ok(cluster.servers.read_extents_with(&extents, earlier, lane).await?)
+        read_pinned_extents(cluster, &self.descriptor.data.slice(offset, length), lane).await
     }
+}
+
+/// Reads `extents` of a run, also after a merge has replaced it, while its catalog is pinned.
+async fn read_pinned_extents(cluster: &Cluster, extents: &Extents, lane: Lane) -> Result<Bytes> {
+    let layouts = cluster.servers.get_pinned_layouts(extents.iter_objects());
+    Ok(cluster.servers.read_extents_with(extents, &layouts, lane).await?)
 }
 
 /// Searches wait for `load`, so it must run neither on their threads nor at the priority of merges.

@@ -211,7 +211,7 @@ async fn rotation_waits_for_files_that_are_written_under_the_previous_key() {
     let run = &catalog.runs[0];
     let session = client.0.cluster.open_session(Task::Rebuild(run.run.id)).await.unwrap();
     client.0.indexer.replace_segment(&session, run).await.unwrap();
-    drop(session);
+    drop((session, catalog));
     check_texts(&client, &[("sealed", 1000)]).await;
     finish_rotation(&client).await;
     check_texts(&connect_with_keys(&servers, &[2]).await.unwrap(), &[("sealed", 1000)]).await;

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse, StoredHead};
@@ -32,7 +31,7 @@ impl Servers {
         self.collect_garbage_as_of(server, includes_recent, None).await
     }
 
-    /// Like [`Self::collect_garbage`], but keeps the objects that were not garbage in `earlier`.
+    /// Like [`Self::collect_garbage`], but keeps the files that were not garbage in `earlier`.
     pub async fn collect_garbage_as_of(
         &self,
         server: &ServerAddress,
@@ -49,10 +48,16 @@ impl Servers {
                 self.context.connections.call(server, Lane::Bulk, &request, COLLECTION_TIMEOUT);
             call.await.map_err(|error| describe_failure(&error))
         };
+        // The files that are kept could fill every listing that starts with the first file.
+        let is_paged = includes_recent && earlier.is_some() && self.has_read_leases();
+        let mut after = None;
         while Instant::now() < deadline {
             let deposit = self.log.create_head_deposit();
-            let listing =
-                call_server(StorageRequest::ListGarbage { includes_recent, deposit }).await?;
+            let listing = call_server(match is_paged {
+                true => StorageRequest::ListGarbageAfter { after, deposit },
+                false => StorageRequest::ListGarbage { includes_recent, deposit },
+            })
+            .await?;
             let Response::Storage(StorageResponse::Garbage { mut files, deposits }) = listing
             else {
                 return Err(describe_failure(&"unexpected response"));
@@ -63,13 +68,16 @@ impl Servers {
                 // The gateway that has seen those commands may be gone, and the servers' log rolled back.
                 self.check_deposits(server.number, &deposits)?;
             }
+            let last_key = files.last().map(|&(key, _)| key);
             files.retain(|&(key, session)| {
                 let is_garbage =
                     |state: &ClusterState| state.is_garbage(server.number, key, session);
-                self.log.read_state(|state| is_garbage(state))
-                    && (!matches!(key.id, FileId::Object(_)) || earlier.is_none_or(is_garbage))
+                self.log.read_state(|state| is_garbage(state)) && earlier.is_none_or(is_garbage)
             });
-            if files.is_empty() {
+            if files.is_empty() && is_paged && last_key > after {
+                after = last_key;
+                continue;
+            } else if files.is_empty() {
                 return Ok(());
             }
             // The files would be live again in a log that an old disk has rolled back.

@@ -8,7 +8,9 @@ mod free_space;
 mod garbage;
 mod object_audit;
 mod objects;
+mod pins;
 mod reachable_replicas;
+mod read_leases;
 mod rebalancing;
 mod removal_check;
 mod replicas;
@@ -24,6 +26,7 @@ pub use fanout::{Fanout, SegmentReply};
 pub use object_audit::FalseHolders;
 pub use objects::{Layouts, ObjectWriter};
 use parking_lot::Mutex;
+pub use pins::CatalogPin;
 pub use rebalancing::FailedServers;
 use sealdex_protocol::ObjectId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
@@ -46,6 +49,8 @@ pub struct Servers {
     /// Bytes of large objects that may be in transfer.
     transfer_bytes: Semaphore,
     is_full: AtomicBool,
+    /// Locked before the replica's state.
+    pins: Mutex<pins::Pins>,
 }
 
 impl Servers {
@@ -58,6 +63,7 @@ impl Servers {
             checked_bytes: Semaphore::new(MAX_OBJECT_BYTES),
             transfer_bytes: Semaphore::new(MAX_TRANSFER_BYTES),
             is_full: AtomicBool::new(false),
+            pins: Mutex::default(),
         });
         context.spawn_task(servers.clone().run_garbage_collection());
         context.spawn_task(servers.clone().run_object_audits());

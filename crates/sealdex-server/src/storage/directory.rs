@@ -60,8 +60,6 @@ pub struct SegmentState {
     pub preloaded_tier_count: AtomicUsize,
     /// This many of the first tiers fit in memory, whether or not they could be locked.
     pub cached_tier_count: AtomicUsize,
-    /// Set by each evaluation, and cleared while the catalog does not list the file.
-    pub was_evaluated: AtomicBool,
     /// The chunks of a partial file that have been written.
     pub written_chunks: Mutex<BTreeSet<u64>>,
 }

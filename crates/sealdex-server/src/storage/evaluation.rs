@@ -51,7 +51,6 @@ impl Storage {
     ) -> Result<Bytes, ServerError> {
         let entry = self.directory.get_entry(key).filter(|entry| !entry.is_partial);
         let state = entry.and_then(|entry| entry.segment).ok_or(ServerError::NotFound)?;
-        state.was_evaluated.store(true, Ordering::Relaxed);
         let pools = &self.evaluation;
         let is_paging = pools.is_paging.load(Ordering::Relaxed);
         let is_in_memory = |tier| state.is_locked(tier) || state.is_cached(tier) && !is_paging;

@@ -3,12 +3,12 @@
 //! A server cannot authenticate its log, so it never deletes such a file by its own decision.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::read_lease::READ_LEASE_TIMEOUT;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::FileKey;
 use sealdex_protocol::{ServerId, SessionId};
@@ -17,11 +17,6 @@ use super::Storage;
 use super::directory::convert_io_error;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// How long garbage stays readable for requests that began under an earlier catalog.
-const READER_GRACE: Duration = Duration::from_secs(15);
-/// Each evaluation of a replaced segment renews its grace period, up to this time after its
-/// replacement: gateways search it until they have loaded its successor.
-const MAX_READER_GRACE: Duration = Duration::from_secs(60);
 /// Files examined in each interval besides those that changed. The sweep finds what a restart or
 /// the installation of a snapshot left unreported.
 const SWEEP_FILE_COUNT: usize = 2000;
@@ -60,6 +55,20 @@ impl Storage {
         .await
     }
 
+    /// Answers `StorageRequest::ListGarbageAfter`.
+    pub(super) async fn list_garbage_after(
+        self: &Arc<Self>,
+        after: Option<FileKey>,
+    ) -> Result<Vec<(FileKey, SessionId)>, ServerError> {
+        self.run_blocking(&self.write_pool, move |storage| {
+            let add_session = |key| Some((key, storage.directory.get_entry(key)?.session));
+            let keys = storage.directory.list_keys(after, usize::MAX).into_iter();
+            let garbage = keys.filter_map(add_session).filter(|&file| storage.is_garbage(file));
+            Ok(garbage.take(MAX_LISTED_FILES).collect())
+        })
+        .await
+    }
+
     /// Answers `StorageRequest::DeleteFiles`.
     pub(super) async fn delete_files(
         self: &Arc<Self>,
@@ -87,7 +96,7 @@ impl Storage {
 
     /// Keeps `expired_files` up to date.
     pub(super) async fn track_garbage(&self) {
-        // The files that the catalog does not list, since when, and the end of their grace period.
+        // The files that the catalog does not list, each with the time and a log index at which it did not.
         let mut unlisted = std::collections::HashMap::new();
         let mut sweep_cursor = None;
         loop {
@@ -96,27 +105,28 @@ impl Storage {
             sweep_cursor = keys.get(SWEEP_FILE_COUNT - 1).copied();
             keys.extend(self.directory.take_new_keys());
             let now = Instant::now();
-            let times = (now, now + READER_GRACE);
-            for id in self.log.take_removed_files() {
+            let removed = self.log.take_removed_files();
+            let since = (now, self.log.read_state(|state| state.index));
+            for id in removed {
                 unlisted.extend(
-                    self.directory.list_generations(id).into_iter().map(|key| (key, times)),
+                    self.directory.list_generations(id).into_iter().map(|key| (key, since)),
                 );
             }
             for key in keys {
-                unlisted.entry(key).or_insert(times);
+                unlisted.entry(key).or_insert(since);
             }
             let number = self.log.server_id().number;
             unlisted.retain(|&key, _| {
                 !self.log.read_state(|state| state.is_file_needed(number, key))
                     && self.directory.get_entry(key).is_some()
             });
-            for (&key, (since, expiry)) in &mut unlisted {
-                let segment = self.directory.get_entry(key).and_then(|entry| entry.segment);
-                if segment.is_some_and(|state| state.was_evaluated.swap(false, Ordering::Relaxed)) {
-                    *expiry = (now + READER_GRACE).min(*since + MAX_READER_GRACE);
-                }
-            }
-            let expired = unlisted.iter().filter(|&(_, &(_, expiry))| now >= expiry);
+            let leases = self.read_leases.list_leases();
+            let expired = unlisted.iter().filter(|&(&key, &(time, index))| {
+                now >= time + READ_LEASE_TIMEOUT
+                    && self.directory.get_entry(key).is_some_and(|entry| {
+                        !leases.iter().any(|lease| lease.covers_file(entry.session, index))
+                    })
+            });
             *self.expired_files.lock() = expired.map(|(&key, _)| key).collect();
         }
     }

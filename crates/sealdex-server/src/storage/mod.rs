@@ -25,9 +25,8 @@
 //! Every upload belongs to a session in the log. A file is garbage when that session is closed and
 //! the catalog does not list the file. Every 2 s each gateway asks the servers for their garbage,
 //! checks it against its own verified state, and orders the deletions. So no space is freed while
-//! no gateway runs. A server lists a file no sooner than 15 s after the catalog dropped it, so that
-//! running reads can finish, and keeps a segment for up to 60 s while it is searched.
-//! A purge skips that delay. A server removes the name at once, and frees
+//! no gateway runs. A server lists no file that a [read lease](sealdex_protocol::read_lease) may
+//! cover. A purge instead waits for those readers, and then deletes all. A server removes the name at once, and frees
 //! the blocks in steps of 8 MiB, because a large discard would block every fsync on its disk. The
 //! log's chunks and a gateway's cache and large temporary files are freed in the same way. A server
 //! that rejoins with an old disk keeps the files that the catalog still lists for its earlier
@@ -79,6 +78,7 @@ mod page_file;
 #[cfg(test)]
 mod page_tests;
 mod pools;
+mod read_leases;
 mod repair_session;
 mod requested_replicas;
 mod residency;
@@ -100,6 +100,7 @@ use bytes::Bytes;
 use directory::Directory;
 pub(crate) use head_deposits::HeadDeposits;
 use pools::{BlockingPool, EvaluationPools, MAX_QUEUED_READS};
+use read_leases::ReadLeases;
 use requested_replicas::RequestedReplicas;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
@@ -140,8 +141,9 @@ pub struct Storage {
     suspect_files: SuspectFiles,
     failed_files: failed_files::FailedFiles,
     head_deposits: HeadDeposits,
-    /// The files that the catalog has not listed for a grace period.
+    /// The files that neither the catalog nor a reader needs.
     expired_files: parking_lot::Mutex<Vec<FileKey>>,
+    read_leases: ReadLeases,
     requested_replicas: RequestedReplicas,
     tasks: TaskTracker,
 }
@@ -170,6 +172,7 @@ impl Storage {
             suspect_files: SuspectFiles::default(),
             failed_files: Default::default(),
             expired_files: Default::default(),
+            read_leases: ReadLeases::default(),
             requested_replicas: RequestedReplicas::default(),
             tasks: TaskTracker::new(),
         });
@@ -241,6 +244,19 @@ impl Storage {
                 let files = self.list_garbage(includes_recent).await?;
                 let deposits = self.list_head_deposits();
                 return Ok(StorageResponse::Garbage { files, deposits });
+            }
+            StorageRequest::ListGarbageAfter { after, deposit } => {
+                self.head_deposits.add_deposit(deposit);
+                let files = self.list_garbage_after(after).await?;
+                let deposits = self.list_head_deposits();
+                return Ok(StorageResponse::Garbage { files, deposits });
+            }
+            StorageRequest::SetReadLease { holder, lease } => {
+                self.read_leases.set_lease(holder, lease);
+                return Ok(StorageResponse::LeasedVersions(self.read_leases.list_versions()));
+            }
+            StorageRequest::ListLeasedVersions => {
+                return Ok(StorageResponse::LeasedVersions(self.read_leases.list_versions()));
             }
             StorageRequest::DeleteFiles(files) => self.delete_files(files).await?,
             StorageRequest::ScrubSegment { segment, is_forged } => {

@@ -1,5 +1,7 @@
 //! Reads on the previous catalog, after a publication and before the end of its transition.
 
+mod pinned_reads;
+
 use std::sync::Arc;
 
 use sealdex_protocol::command::Task;
@@ -19,7 +21,15 @@ struct Fixture {
 
 impl Fixture {
     async fn start() -> Self {
-        let (servers, writer) = start_cluster(3).await;
+        Self::start_with_purge_deadline(IndexerConfig::default().purge_deadline_seconds).await
+    }
+
+    /// With a short deadline, the writer's purges do not wait for the reader.
+    async fn start_with_purge_deadline(purge_deadline_seconds: u64) -> Self {
+        let servers = InProcessCluster::start(3).await;
+        let mut config = create_config(&servers);
+        config.indexer.purge_deadline_seconds = purge_deadline_seconds;
+        let writer = Client::connect(config).await.unwrap();
         import_documents(&writer, create_corpus(4)).await;
         let reader = connect_client(&servers).await;
         assert_eq!(search_ids(&reader, "all").await.len(), 4);
@@ -84,6 +94,8 @@ async fn updates_during_a_transition_hold_before_and_after_its_end() {
     fixture.assert_documents("d2 d3 y", 1).await;
     // This reads the record of `d2`, which the merge has moved.
     reader.apply_restricted_batch(deletes[1..].into(), None, &restriction).await.unwrap();
+    fixture.assert_documents("d3 y", 1).await;
+    reader.0.snapshots.require_latest_catalog();
     fixture.assert_documents("d3 y", 3).await;
     assert_eq!(search_ids(&fixture.writer, "all").await, ["d3", "y"]);
 }
@@ -152,7 +164,7 @@ async fn seal_of_updates_that_the_reader_missed_is_visible_at_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_succeed_after_a_purge_of_the_previous_runs() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_purge_deadline(4).await;
     let replace_runs = async || {
         fixture.merge_runs().await;
         fixture.writer.0.indexer.purge_servers().await.unwrap();
@@ -168,7 +180,7 @@ async fn reads_succeed_after_a_purge_of_the_previous_runs() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn content_that_a_merge_moved_stays_readable_after_a_get_and_a_delete() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_purge_deadline(4).await;
     let (reader, text) = (&fixture.reader, "word ".repeat(20_000));
     let document = Document { body: Body::Text(text.clone()), ..create_document("x", "all") };
     reader.put_document(document).await.unwrap();
@@ -261,26 +273,6 @@ async fn large_merge_is_published_after_the_load_of_the_previous_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replaced_segment_outlasts_the_grace_period_while_it_is_searched() {
-    let (servers, writer) = start_cluster(1).await;
-    import_documents(&writer, [create_corpus(960), vec![create_document("x", "rare")]].concat())
-        .await;
-    let reader = connect_client(&servers).await;
-    assert_eq!(search_ids(&reader, "rare").await, ["x"]);
-    let _transition_guard = reader.0.snapshots.transition.lock().await;
-    assert!(writer.0.indexer.merge_runs(&plan_full_merge(&writer, 0).await).await.unwrap());
-    let end_time = tokio::time::Instant::now() + Duration::from_secs(19);
-    while tokio::time::Instant::now() < end_time {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        writer.0.cluster.servers.collect_garbage(&servers.seeds()[0], false).await.unwrap();
-        assert_eq!(search_ids(&reader, "rare").await, ["x"]);
-    }
-    assert_eq!(get_catalog_version(&reader), 1);
-}
-
-/// Expected to fail: `journal/bugs/open/searches-wait-for-rewritten-runs.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "searches need the unloaded run")]
 async fn get_during_a_slow_load_does_not_make_searches_wait() {
     let fixture = Fixture::start().await;
     fixture.merge_runs().await;
@@ -288,4 +280,34 @@ async fn get_during_a_slow_load_does_not_make_searches_wait() {
     assert!(fixture.reader.get_document("d0").await.unwrap().is_some());
     let catalog = fixture.reader.0.snapshots.get_cached_catalog();
     assert!(catalog.is_loaded(), "searches need the unloaded run");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_during_a_slow_load_does_not_make_searches_wait() {
+    let fixture = Fixture::start().await;
+    fixture.merge_runs().await;
+    fixture.reader.pin_snapshot(&mut create_search("all")).await.unwrap();
+    assert_eq!(get_catalog_version(&fixture.reader), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transition_ends_once_its_updates_exceed_their_share_of_the_memory() {
+    let Fixture { servers, writer, .. } = &Fixture::start().await;
+    let mut config = create_config(servers);
+    config.memory_budget_bytes = Some(128 << 20);
+    let reader = Client::connect(config).await.unwrap();
+    assert_eq!(search_ids(&reader, "all").await.len(), 4);
+    let _transition_guard = reader.0.snapshots.transition.lock().await;
+    merge_runs(writer, 0).await;
+    let labels = Vec::from_iter((0..8000).map(|number| format!("label:{number:0120}")));
+    for put_count in 0.. {
+        reader.synchronize().await.unwrap();
+        search_ids(&reader, "all").await;
+        if get_catalog_version(&reader) == 2 {
+            return assert!(put_count > 4, "the transition ended after {put_count} puts");
+        }
+        assert!(put_count < 20, "the snapshot keeps {put_count} puts of 1 MB");
+        let document = Document { keywords: labels.clone(), ..create_document("x", "") };
+        writer.put_document(document).await.unwrap();
+    }
 }
