@@ -36,3 +36,11 @@ The stages are from the log of slow searches with a threshold of 0, with updates
 - **The tail is the slowest machine, and not the seals,** as I had expected. It delays its own searches, and as an owner half of all others.
 - **The slowest owner also sets the capacity.** It used 3.4 cores and the others up to 5.2. No search waited for a permit, so that guess was wrong too. The limit here was 24,000 a second, not 13,000.
 - **The profile is flat.** Intersections take 15% of a gateway's time, pages, ranking and facets 16%, system calls 9%, and no function more than 4% by itself.
+
+## The second run
+
+**The questions, written before it.** They need the same size, since seals, merges and repairs take seconds only there.
+
+1. What does [each change to the search path](../decisions/search/independent-parts.md) gain by itself, and all together beside `c8abd800` on the same machines and data?
+2. Does `c8abd800` upgrade one process at a time under this load, and then merge every segment, without a failed request?
+3. Does any request fail, and what is the p99, with one slow server or gateway, beside `verify`, a refill and a rotation? How long do searches stop when a whole group of servers is lost?
