@@ -266,7 +266,11 @@ impl Handler for Service {
                 Response::Storage(Box::pin(self.verify_files(request)).await?)
             }
             Request::Storage(request) => {
-                Response::Storage(self.get_storage()?.handle(request).await?)
+                let storage = self.get_storage()?;
+                if let Role::Server(_) = peer {
+                    storage.delay_peer_request(&request).await;
+                }
+                Response::Storage(storage.handle(request).await?)
             }
             Request::Consensus(message) => {
                 Response::Consensus(self.log.handle_message(peer, &message).await?)

@@ -9,6 +9,7 @@ mod channel;
 mod connections;
 mod listener;
 mod negotiation;
+pub mod pacing;
 mod ports;
 mod precise_timer;
 pub mod priority;

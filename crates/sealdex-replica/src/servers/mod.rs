@@ -1,6 +1,7 @@
 //! Requests to the servers' files: segments, objects and garbage.
 
 mod assignment;
+mod check_pacing;
 mod envelopes;
 mod extents;
 mod fanout;
@@ -30,6 +31,7 @@ pub use pins::CatalogPin;
 pub use rebalancing::FailedServers;
 use sealdex_protocol::ObjectId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
+use sealdex_transport::pacing::Pacer;
 use tokio::sync::Semaphore;
 
 use crate::context::Context;
@@ -46,6 +48,8 @@ pub struct Servers {
     suspect_objects: Mutex<BTreeSet<ObjectId>>,
     /// Bytes of the objects whose fragments may all be in memory.
     checked_bytes: Semaphore,
+    /// Paces the reads of those objects.
+    pacer: Pacer,
     /// Bytes of large objects that may be in transfer.
     transfer_bytes: Semaphore,
     is_full: AtomicBool,
@@ -61,11 +65,13 @@ impl Servers {
             log,
             suspect_objects: Mutex::default(),
             checked_bytes: Semaphore::new(MAX_OBJECT_BYTES),
+            pacer: Pacer::default(),
             transfer_bytes: Semaphore::new(MAX_TRANSFER_BYTES),
             is_full: AtomicBool::new(false),
             pins: Mutex::default(),
         });
         context.spawn_task(servers.clone().run_garbage_collection());
+        context.spawn_task(servers.clone().control_pacer());
         context.spawn_task(servers.clone().run_object_audits());
         context.spawn_task(servers.clone().run_removal_checks());
         context.spawn_task(servers.clone().request_reachable_replicas());

@@ -117,7 +117,7 @@ impl Servers {
     pub async fn verify_object(&self, object: ObjectId) -> Result<FalseHolders> {
         let layout = self.log.read_state(|state| state.objects.get_layout(object));
         let layout = layout.ok_or(Rejection::ObjectMissing(object))?;
-        let permit = self.reserve_check(&layout).await?;
+        let permit = self.reserve_paced_check(&layout).await?;
         let checked = self.check_layout(object, &layout, None).await?;
         drop(permit);
         let Some(CheckedLayout { intact, wrong_holders: wrong, .. }) = checked else {
@@ -197,7 +197,7 @@ impl Servers {
             })
         };
         let Some((layout, _)) = read_layout() else { return Ok(true) };
-        let _permit = self.reserve_check(&layout).await?;
+        let _permit = self.reserve_paced_check(&layout).await?;
         let Some((expected, change)) = read_layout() else { return Ok(true) };
         let repair_session = change.as_ref().and_then(|change| change.session);
         let checked = self.check_layout(object, &expected, repair_session).await?;

@@ -15,6 +15,7 @@ use sealdex_protocol::message::{
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::removal::{ObjectRanges, Removal};
 use sealdex_protocol::state::ClusterState;
+use sealdex_transport::pacing::Pacer;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -50,6 +51,11 @@ impl LogHandle {
     /// `read` delays the application of commands, so it must be brief and must not use this handle.
     pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {
         read(&self.0.machine.applied.read().state)
+    }
+
+    /// Returns the pacer of this server's background work, which follows the latency of the log.
+    pub(crate) fn get_pacer(&self) -> &Pacer {
+        &self.0.pacer
     }
 
     /// Returns a receiver of [`ClusterState::index`].

@@ -20,7 +20,7 @@ use super::recovery::reports::{Report, Reports};
 use super::recovery::verification;
 use super::replica::{Replica, ReplicaFiles};
 use super::types::to_server_id;
-use super::{election, entry_relay, failure_detector, leader, marker_updates, truncation};
+use super::{election, entry_relay, failure_detector, latency, leader, marker_updates, truncation};
 use crate::Error;
 
 /// How long a restarted server listens for the announcements of servers that its log lacks, before
@@ -181,6 +181,7 @@ impl Log {
             replica.spawn_task(marker_updates::run_marker_updates(replica.clone()));
             replica.spawn_task(entry_relay::run_relayed_replication(replica.clone()));
             leader::spawn_leader_tasks(replica);
+            replica.spawn_task(latency::control_pacer(replica.clone()));
             return true;
         }
     }

@@ -55,6 +55,7 @@ mod failure_detector;
 mod handle;
 mod incarnation;
 mod integrity;
+mod latency;
 mod leader;
 mod lifecycle;
 mod local_log;

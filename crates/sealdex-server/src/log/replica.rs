@@ -14,6 +14,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::recovery::RecoveryWait;
 use sealdex_protocol::{EntryId, KeyFingerprint, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
+use sealdex_transport::pacing::Pacer;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -93,6 +94,8 @@ pub(super) struct Replica {
     pub removal_check: RemovalCheck,
     pub repair_sessions: RepairSessions,
     pub timer: ElectionTimer,
+    /// Paces the background work of the storage.
+    pub pacer: Pacer,
     pub gateway_heads: Arc<GatewayHeads>,
     pub required_log: RequiredLog,
     /// The finding of the last verification.
@@ -164,6 +167,7 @@ impl Replica {
             removal_check: RemovalCheck::default(),
             repair_sessions: RepairSessions::default(),
             timer: ElectionTimer::new(),
+            pacer: Pacer::default(),
             gateway_heads,
             required_log: RequiredLog::default(),
             recovery_wait: Mutex::default(),

@@ -9,7 +9,7 @@ use sealdex_protocol::{KeyFingerprint, ServerAddress, codec};
 
 use super::entry_relay;
 use super::handle::LogHandle;
-use super::leader::measure_latency;
+use super::latency::measure_latency;
 use super::local_log::Log;
 use super::recovery::reports::Report;
 use super::rpc::Message;

@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes};
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile};
+use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_protocol::{ObjectId, SegmentId};
 
 use super::cached_io::read_cached_bytes;
@@ -33,11 +33,16 @@ type ReadBytes = fn(&File, &mut [u8], u64) -> io::Result<()>;
 
 /// Creates and fsyncs the file of `fragment`. A crash can leave it incomplete, but then it was not
 /// acknowledged, so the catalog never lists it.
-pub fn write(directory: &Directory, file: &NewFile, fragment: &[u8]) -> Result<(), ServerError> {
+pub fn write(
+    directory: &Directory,
+    file: &NewFile,
+    fragment: &[u8],
+    step_bytes: usize,
+) -> Result<(), ServerError> {
     let content = encode_file(file.key, fragment, VERSION);
     let handle = directory.create_file(file, content.len() as u64, false)?;
     let mut handle = handle.ok_or_else(|| create_exists_error(file.key))?;
-    for (index, chunk) in content.chunks(CHUNK_BYTES as usize).enumerate() {
+    for (index, chunk) in content.chunks(step_bytes).enumerate() {
         // Few dirty pages at a time keep the log's fsync on the same disk fast.
         if index > 0 {
             handle.sync_data().map_err(convert_io_error)?;
@@ -190,7 +195,7 @@ mod tests {
         };
         let mut fragment = vec![0; LENGTH as usize];
         StdRng::seed_from_u64(1).fill_bytes(&mut fragment);
-        write(&directory, &file, &fragment).unwrap();
+        write(&directory, &file, &fragment, BLOCK_BYTES).unwrap();
         (root, directory, file, fragment)
     }
 
@@ -236,7 +241,8 @@ mod tests {
     #[test]
     fn a_fragment_is_never_overwritten() {
         let (_root, directory, file, fragment) = store_fragment();
-        write(&directory, &NewFile { session: SessionId(4), ..file }, b"other").unwrap_err();
+        write(&directory, &NewFile { session: SessionId(4), ..file }, b"other", BLOCK_BYTES)
+            .unwrap_err();
         assert_eq!(read(&directory, file.key, 0..LENGTH).unwrap(), fragment);
     }
 

@@ -63,6 +63,7 @@
 //!   `SIGBUS`. Delete the file and restart the server, and repair restores the replica.
 //! - Each server has one file for each object, except for the small ones of recent updates.
 
+mod background_io;
 mod cached_io;
 mod directory;
 mod evaluation;
@@ -96,6 +97,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use background_io::WriteWindow;
 use bytes::Bytes;
 use directory::Directory;
 pub(crate) use head_deposits::HeadDeposits;
@@ -136,6 +138,8 @@ pub struct Storage {
     read_pool: BlockingPool,
     /// Also runs maintenance.
     write_pool: BlockingPool,
+    chunk_window: WriteWindow,
+    fragment_window: WriteWindow,
     page_queue: mpsc::Sender<QueuedFragment>,
     evaluation: EvaluationPools,
     suspect_files: SuspectFiles,
@@ -158,6 +162,8 @@ impl Storage {
         shutdown: CancellationToken,
     ) -> io::Result<Arc<Self>> {
         let path: PathBuf = directory.into();
+        // A server uploads only the fragments of repairs, to all servers at once.
+        connections.get_upload_window().set_enabled(true);
         let (page_queue, queued_fragments) = mpsc::channel(MAX_QUEUED_WRITES);
         let storage = Arc::new(Self {
             head_deposits: HeadDeposits::open(&path),
@@ -167,6 +173,8 @@ impl Storage {
             connections,
             read_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_READS),
             write_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_WRITES),
+            chunk_window: WriteWindow::default(),
+            fragment_window: WriteWindow::default(),
             page_queue,
             evaluation: EvaluationPools::new(),
             suspect_files: SuspectFiles::default(),
@@ -258,7 +266,7 @@ impl Storage {
             StorageRequest::ListLeasedVersions => {
                 return Ok(StorageResponse::LeasedVersions(self.read_leases.list_versions()));
             }
-            StorageRequest::DeleteFiles(files) => self.delete_files(files).await?,
+            StorageRequest::DeleteFiles(files) => self.delete_in_groups(files).await?,
             StorageRequest::ScrubSegment { segment, is_forged } => {
                 self.scrub_segment(segment, is_forged).await?
             }
@@ -319,6 +327,7 @@ impl Storage {
             let reason = format!("a file of {} bytes has no chunk {chunk_index}", file.length);
             return Err(ServerError::InvalidRequest { reason });
         }
+        self.delay_chunk(&file, chunk_index).await;
         let data = match source {
             ChunkSource::Inline(data) => data,
             ChunkSource::Peer(number) => {
@@ -337,28 +346,33 @@ impl Storage {
             }
         };
         let _wait = begin_wait(WaitReason::FileWrite);
-        self.write_file(file, move |directory| {
-            segment_file::write_chunk(directory, &file, chunk_index, &data)
+        self.write_file(file, data.len(), move |directory, step_bytes| {
+            segment_file::write_chunk(directory, &file, chunk_index, &data, step_bytes)
         })
         .await
     }
 
     /// Runs `write` on a blocking thread, if the disk has the space that the session of `file` may use.
+    /// It writes `byte_count` bytes, and gets the most that it may write between two fsyncs.
     async fn write_file(
         self: &Arc<Self>,
         file: NewFile,
-        write: impl Fn(&Directory) -> Result<(), ServerError> + Clone + Send + 'static,
+        byte_count: usize,
+        write: impl Fn(&Directory, usize) -> Result<(), ServerError> + Clone + Send + 'static,
     ) -> Result<(), ServerError> {
         loop {
             let (reserve, is_session_known) = self.log.read_state(|state| match file.is_repair {
                 true => (DiskReserve::Redistribution, true),
                 false => (state.get_disk_reserve(file.session), file.session.0 <= state.index),
             });
-            let write = write.clone();
+            let permit = self.admit_write(&file, byte_count as u64).await;
+            let (write, step_bytes) = (write.clone(), permit.step_bytes);
             let admit_and_write = move |directory: &Directory| {
-                directory.admit_file(&file, reserve).and_then(|()| write(directory))
+                directory.admit_file(&file, reserve).and_then(|()| write(directory, step_bytes))
             };
-            match self.access_files(admit_and_write).await {
+            let result = self.access_files(admit_and_write).await;
+            drop(permit);
+            match result {
                 Err(ServerError::DiskFull) if !is_session_known => {
                     self.log.require_index(file.session.0).await?
                 }

@@ -27,8 +27,10 @@ const PAGE_OBJECT_COUNT: usize = 256;
 /// A batch of concurrent repairs ends at this many objects or bytes.
 const BATCH_OBJECT_COUNT: usize = 16;
 const BATCH_BYTES: u64 = 8 << 20;
-/// The rate at which one server repairs objects. It writes about three times as much.
+/// The highest rate at which one server repairs objects, all of which the gateways must check.
 const REPAIR_BYTES_PER_SECOND: f64 = 24e6;
+/// A repair reads each byte once and writes it about three times.
+const TRANSFER_FACTOR: u64 = 4;
 /// The delay after servers refused fragments. Each such attempt leaves garbage on the others.
 const REFUSAL_BACKOFF: Duration = Duration::from_secs(3);
 /// Degraded objects are encoded again when the membership has not changed for this long.
@@ -182,6 +184,7 @@ impl Storage {
                 (DiskReserve::Redistribution, usize::from(expected.data_fragments) + 1)
             }
         };
+        self.log.get_pacer().wait_for_turn(expected.length * TRANSFER_FACTOR).await;
         let read = async |layout: &ObjectLayout| {
             read_object(connections, membership, object, layout, 0..layout.length, Lane::Bulk).await
         };

@@ -30,7 +30,10 @@ impl Storage {
         if self.belongs_in_pages(&file, &data) && self.write_pages(file, data.clone()).await? {
             return Ok(());
         }
-        self.write_file(file, move |directory| fragment_file::write(directory, &file, &data)).await
+        self.write_file(file, data.len(), move |directory, step_bytes| {
+            fragment_file::write(directory, &file, &data, step_bytes)
+        })
+        .await
     }
 
     /// A seal or packing soon replaces the small objects of an upload, which frees their pages.

@@ -171,7 +171,7 @@ fn ranges_are_readable_and_no_fragment_is_overwritten() {
     let writes = vec![(file, data.clone()), (file, "other".into()), oversized];
     let results = store.directory.write_pages(writes).unwrap();
     assert!(matches!(results[..], [Ok(true), Err(ServerError::InvalidRequest { .. }), Ok(false)]));
-    fragment_file::write(&store.directory, &file, b"other").unwrap_err();
+    fragment_file::write(&store.directory, &file, b"other", usize::MAX).unwrap_err();
     let (page, end) = (PAYLOAD_BYTES as u64, file.length);
     for range in [0..0, 5..5, 0..1, page - 1..page + 1, page..2 * page, 9000..end, end..end] {
         let expected = data.slice(range.start as usize..range.end as usize);

@@ -40,13 +40,13 @@ impl Storage {
         }
     }
 
-    /// Verifies every file among `ids` that the catalog assigns to this server, at full speed.
+    /// Verifies every file among `ids` that the catalog assigns to this server, as background work.
     pub(super) async fn verify_assigned_files(
         self: &Arc<Self>,
         ids: RangeInclusive<[u8; 16]>,
     ) -> Result<StorageResponse, ServerError> {
         let (mut file_count, mut byte_count, mut problems) = (0, 0, Vec::new());
-        let mut unlisted_count = 0;
+        let (pacer, mut unlisted_count) = (self.log.get_pacer(), 0);
         let mut cursor = Some(Bound::Included(ObjectId(*ids.start())));
         let mut keys = self.list_assigned_segments();
         while let Some(fragments) = self.list_assigned_fragments(&mut cursor, ObjectId(*ids.end()))
@@ -58,7 +58,7 @@ impl Storage {
                     continue;
                 }
                 file_count += 1;
-                match self.scrub_file(key).await {
+                match self.scrub_in_steps(key, |byte_count| pacer.wait_for_turn(byte_count)).await {
                     Ok(disk_bytes) => byte_count += disk_bytes,
                     Err(_) if problems.len() == MAX_LISTED_PROBLEMS => unlisted_count += 1,
                     Err(error) => problems.push(format!("{key}: {error}")),
@@ -144,12 +144,7 @@ impl Storage {
             let mut cursor = Some(Bound::Unbounded);
             while let Some(keys) = self.list_assigned_files(&mut cursor) {
                 for key in keys {
-                    // A segment may be replaced between two steps, so a failure is checked again.
-                    let byte_count = match key.id {
-                        FileId::Segment(_) if self.verify_segment_slowly(key).await.is_ok() => 0,
-                        _ => self.scrub_file(key).await.unwrap_or(0),
-                    };
-                    sleep(get_scrub_time(byte_count).max(SCRUB_FILE_INTERVAL)).await;
+                    _ = self.scrub_in_steps(key, wait_for_scrub_rate).await;
                 }
             }
         }
@@ -173,15 +168,27 @@ impl Storage {
         }
     }
 
-    /// A segment has gigabytes, whose reads at full speed would delay those of searches.
-    async fn verify_segment_slowly(self: &Arc<Self>, key: FileKey) -> Result<(), ServerError> {
-        let verifier = self.start_verifier(key, self.exceeds_memory(key)).await?;
-        let verify_step = |verifier: SegmentVerifier| {
-            self.access_files(|directory| verifier.verify_step(directory))
-        };
-        run_paced_steps(verifier, verify_step).await?;
-        self.failed_files.forget_file(key);
-        Ok(())
+    /// Like [`Self::scrub_file`], and awaits `wait_for_step` with the size of each read before it. A
+    /// segment has gigabytes, whose reads at full speed would delay those of searches.
+    async fn scrub_in_steps<F: Future<Output = ()>>(
+        self: &Arc<Self>,
+        key: FileKey,
+        wait_for_step: impl Fn(u64) -> F,
+    ) -> Result<u64, ServerError> {
+        let disk_bytes = self.directory.get_entry(key).map_or(0, |entry| entry.disk_bytes);
+        if let FileId::Object(_) = key.id {
+            wait_for_step(disk_bytes).await;
+        } else if let Ok(verifier) = self.start_verifier(key, self.exceeds_memory(key)).await {
+            let verify_step = |verifier: SegmentVerifier| {
+                self.access_files(|directory| verifier.verify_step(directory))
+            };
+            // The segment may be replaced between two steps, so a failure is checked again.
+            if run_paced_steps(verifier, wait_for_step, verify_step).await.is_ok() {
+                self.failed_files.forget_file(key);
+                return Ok(disk_bytes);
+            }
+        }
+        self.scrub_file(key).await
     }
 
     async fn verify_segment(
@@ -315,23 +322,27 @@ impl Storage {
     }
 }
 
-/// Calls `verify_step` at the rate of the background scrub, until it returns no verifier.
-pub(super) async fn run_paced_steps<F>(
+/// Calls `wait_for_step` and `verify_step` in turn, until that returns no verifier.
+pub(super) async fn run_paced_steps<W, F>(
     mut next: Option<SegmentVerifier>,
+    wait_for_step: impl Fn(u64) -> W,
     mut verify_step: impl FnMut(SegmentVerifier) -> F,
 ) -> Result<(), ServerError>
 where
+    W: Future<Output = ()>,
     F: Future<Output = Result<Option<SegmentVerifier>, ServerError>>,
 {
     while let Some(verifier) = next {
-        sleep(get_scrub_time(STEP_BYTES as u64)).await;
+        wait_for_step(STEP_BYTES as u64).await;
         next = verify_step(verifier).await?;
     }
     Ok(())
 }
 
-fn get_scrub_time(byte_count: u64) -> Duration {
-    Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND)
+/// Keeps the background scrub to its rate, which is too low to need the pacer.
+pub(super) async fn wait_for_scrub_rate(byte_count: u64) {
+    let duration = Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND);
+    sleep(duration.max(SCRUB_FILE_INTERVAL)).await;
 }
 
 /// Whether `error` shows that a file is lost, rather than briefly inaccessible.

@@ -19,6 +19,7 @@ pub fn write_chunk(
     file: &NewFile,
     chunk_index: u64,
     data: &[u8],
+    step_bytes: usize,
 ) -> Result<(), ServerError> {
     let range = file.get_chunk_range(chunk_index);
     if data.len() as u64 != range.end - range.start {
@@ -35,9 +36,11 @@ pub fn write_chunk(
     }
     let state = get_partial_state(directory, file)?;
     let handle = directory.open_file(file.key, true)?;
-    handle.write_all_at(data, range.start).map_err(convert_io_error)?;
-    // Few dirty pages at a time keep the log's fsync on the same disk fast.
-    handle.sync_data().map_err(convert_io_error)?;
+    for (offset, step) in range.step_by(step_bytes).zip(data.chunks(step_bytes)) {
+        handle.write_all_at(step, offset).map_err(convert_io_error)?;
+        // Few dirty pages at a time keep the log's fsync on the same disk fast.
+        handle.sync_data().map_err(convert_io_error)?;
+    }
     state.written_chunks.lock().insert(chunk_index);
     Ok(())
 }

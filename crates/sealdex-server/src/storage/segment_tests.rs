@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::directory::Directory;
 use super::locked_memory::MemoryBudgets;
-use super::scrub::run_paced_steps;
+use super::scrub::{run_paced_steps, wait_for_scrub_rate};
 use super::segment_mapping::lock_segments;
 use super::segment_verifier::{STEP_BYTES, SegmentVerifier};
 
@@ -96,7 +96,7 @@ async fn background_scrub_pauses_before_each_step() {
         std::future::ready(verifier.verify_step(&directory))
     };
     let verifier = SegmentVerifier::start(&directory, key, None, false).unwrap();
-    run_paced_steps(verifier, verify_step).await.unwrap();
+    run_paced_steps(verifier, wait_for_scrub_rate, verify_step).await.unwrap();
     // 1 MiB takes 263 ms at 4 MB a second.
     assert_eq!(step_millis, [263, 526, 789, 1052]);
 }

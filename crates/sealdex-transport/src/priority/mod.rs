@@ -12,7 +12,7 @@ mod workload;
 
 use std::sync::LazyLock;
 
-pub use workload::{ThreadPriority, record_read, share_read_activity};
+pub use workload::{ThreadPriority, has_frequent_reads, record_read, share_read_activity};
 
 /// Returns the number of cores of the process, even on a thread that is restricted to fewer.
 pub fn get_core_count() -> usize {

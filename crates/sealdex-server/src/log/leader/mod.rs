@@ -10,7 +10,6 @@ mod transfer;
 use std::sync::Arc;
 
 pub(super) use self::group_commit::commit_proposal;
-pub(super) use self::transfer::measure_latency;
 use super::replica::Replica;
 
 pub(super) fn spawn_leader_tasks(replica: &Arc<Replica>) {

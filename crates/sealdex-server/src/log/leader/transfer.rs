@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::membership::Member;
 use tokio::time::{Instant, sleep};
 
 use super::schedule::{wait_for_duty, wait_for_leadership, wait_for_tick};
+use crate::log::latency::measure_latency;
 use crate::log::replica::Replica;
 use crate::log::rpc::Message;
 use crate::log::types::{has_quorum, to_node_id};
@@ -22,10 +21,11 @@ const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(30);
 const SLOWDOWN_FACTOR: u32 = 4;
 /// Consecutive checks that must find the leader slow.
 const SLOW_CHECK_COUNT: u32 = 4;
+/// The same during background work, which yields at the first of them and needs time to drain.
+const THROTTLED_CHECK_COUNT: u32 = 30;
 /// A leader that is slow this soon after a transfer is probably slowed by the leader's load, which
 /// would follow another transfer too. Each one pauses updates.
 const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(60);
-const PING_COUNT: usize = 3;
 
 /// Makes a leader without a quorum refuse requests. openraft itself would keep them waiting.
 pub(super) async fn run_quorum_checks(replica: Arc<Replica>) {
@@ -67,24 +67,32 @@ pub(super) async fn run_health_checks(replica: Arc<Replica>) {
         if replica.store.check_writable().is_err() {
             // If no server can write, none can be elected, and this leader still serves reads.
             if has_latency_below(&replica, &successor.address, Duration::MAX).await
-                && has_quorum(&replica.get_configuration(), |node| {
-                    node != replica.node && replica.network.is_responsive(node)
-                })
+                && is_dispensable(&replica)
             {
                 transfer_leadership(&replica, &successor, "the log is not writable").await;
             }
         } else if replica.gateway_heads.is_unreached_by_gateways() {
             transfer_leadership(&replica, &successor, "no gateway reaches this server").await;
         } else if has_recent_transfer(&replica)
+            || !is_dispensable(&replica)
             || !is_slower_than(&replica, &successor.address).await
         {
             slow_count = 0;
-        } else if slow_count + 1 < SLOW_CHECK_COUNT {
-            slow_count += 1;
         } else {
-            transfer_leadership(&replica, &successor, "this server is slow").await;
+            slow_count += 1;
+            let has_work = replica.pacer.throttle_work();
+            if slow_count >= if has_work { THROTTLED_CHECK_COUNT } else { SLOW_CHECK_COUNT } {
+                transfer_leadership(&replica, &successor, "this server is slow").await;
+            }
         }
     }
+}
+
+/// Whether the other servers have a quorum. If not, another leader would wait for this server too.
+fn is_dispensable(replica: &Replica) -> bool {
+    has_quorum(&replica.get_configuration(), |node| {
+        node != replica.node && replica.network.is_responsive(node)
+    })
 }
 
 fn has_recent_transfer(replica: &Replica) -> bool {
@@ -113,29 +121,6 @@ pub(super) async fn transfer_leadership(replica: &Replica, successor: &Member, r
     tracing::info!(successor = %successor.id, reason, "transferring leadership");
     _ = replica.raft.trigger().transfer_leader(to_node_id(successor.id)).await;
     sleep(replica.network.call_timeout).await;
-}
-
-/// Returns the latency of this server's disk plus the shortest round trip to a few random peers.
-pub(in crate::log) async fn measure_latency(replica: &Replica) -> Duration {
-    let membership = replica.get_membership();
-    let is_leader = replica.get_leader_term().is_some();
-    let peers = membership.members.iter().filter(|member| {
-        let node = to_node_id(member.id);
-        node != replica.node
-            && !member.is_down
-            && (!is_leader || replica.network.is_responsive(node))
-    });
-    let peers = peers.choose_multiple(&mut rand::rng(), PING_COUNT);
-    let (connections, timeout) =
-        (&replica.network.connections, replica.options.get_election_timeout());
-    let start_time = Instant::now();
-    let mut pings = FuturesUnordered::new();
-    for peer in peers {
-        pings
-            .push(async { Message::Ping.send_to::<()>(connections, &peer.address, timeout).await });
-    }
-    while let Some(Err(_)) = pings.next().await {}
-    start_time.elapsed() + replica.store.get_flush_latency()
 }
 
 async fn is_slower_than(replica: &Replica, peer: &ServerAddress) -> bool {

@@ -1,0 +1,120 @@
+//! Decides which requests are background work, and makes those yield the disk and the link.
+//!
+//! | Work | Waits for the [pacer](sealdex_transport::pacing) | Has a window on the disk |
+//! |---|---|---|
+//! | The files of updates, seals and rebuilds | no | no |
+//! | A chunk of a merge, an import or a copy | up to 1 s | yes |
+//! | A chunk that another server reads from a complete segment | up to 1 s | no |
+//! | Any other fragment | no: its writer would leave this server out | yes |
+//! | The repair of objects, and `verify` | yes | no |
+//! | Deletions | up to 1 s for each 128 files | no |
+//!
+//! A disk serves its queue in order, so every write in flight delays the log's next fsync. The windows
+//! bound that delay at once, and the pacer then lowers the share of fsyncs that have it.
+
+use std::sync::Arc;
+
+use sealdex_protocol::SessionId;
+use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::command::Task;
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile, StorageRequest};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Storage;
+
+/// Background work writes this much between two fsyncs, and other work a whole chunk.
+const BACKGROUND_STEP_BYTES: usize = 1 << 20;
+/// Concurrent fsyncs of small files share a commit of the file system, so this many may overlap.
+const MAX_CONCURRENT_WRITES: u32 = 16;
+const DELETION_GROUP_LENGTH: usize = 128;
+/// What the pacer counts for each deleted file.
+const DELETION_BYTES: u64 = 32 << 10;
+
+/// Admits one large background write at a time, or several small ones.
+pub(super) struct WriteWindow(Semaphore);
+
+impl Default for WriteWindow {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_CONCURRENT_WRITES as usize))
+    }
+}
+
+impl WriteWindow {
+    async fn admit_write(&self, byte_count: u64) -> SemaphorePermit<'_> {
+        let share = byte_count
+            .div_ceil(2 * BACKGROUND_STEP_BYTES as u64 / u64::from(MAX_CONCURRENT_WRITES));
+        let permits = self.0.acquire_many(share.clamp(1, MAX_CONCURRENT_WRITES.into()) as u32);
+        permits.await.expect("the semaphore is never closed")
+    }
+}
+
+/// The right to write a part of a file.
+pub(super) struct WritePermit<'a> {
+    /// The most bytes between two fsyncs.
+    pub step_bytes: usize,
+    _window: Option<SemaphorePermit<'a>>,
+}
+
+impl Storage {
+    /// A session that this server has not seen yet may be that of an update.
+    fn is_background_file(&self, file: &NewFile) -> bool {
+        file.is_repair
+            || self.log.read_state(|state| {
+                state.sessions.get(&file.session).is_some_and(|session| {
+                    use Task::{Import, Merge, Rebalance, Repack, Repair};
+                    matches!(session.task, Import | Merge(_) | Rebalance | Repack(_) | Repair)
+                })
+            })
+    }
+
+    /// Waits until a chunk of `file` may be fetched and written.
+    pub(super) async fn delay_chunk(&self, file: &NewFile, chunk_index: u64) {
+        if self.is_background_file(file) {
+            let range = file.get_chunk_range(chunk_index);
+            self.log.get_pacer().delay_request(range.end - range.start).await;
+        }
+    }
+
+    /// Waits until `byte_count` bytes of `file` may go to the disk.
+    pub(super) async fn admit_write(&self, file: &NewFile, byte_count: u64) -> WritePermit<'_> {
+        if !self.is_background_file(file) {
+            return WritePermit { step_bytes: CHUNK_BYTES as usize, _window: None };
+        }
+        // A fragment that waited for chunks would make this server the straggler of its object.
+        let window = match file.key.id {
+            FileId::Segment(_) => &self.chunk_window,
+            FileId::Object(_) => &self.fragment_window,
+        };
+        let _window = Some(window.admit_write(byte_count).await);
+        WritePermit { step_bytes: BACKGROUND_STEP_BYTES, _window }
+    }
+
+    /// Delays the `request` of another server if it copies a segment. The chunks of a segment that is
+    /// still being uploaded have waited for their writes.
+    pub async fn delay_peer_request(&self, request: &StorageRequest) {
+        if let StorageRequest::Read { key: key @ FileKey { id: FileId::Segment(_), .. }, range } =
+            request
+            && let Some(entry) = self.directory.get_entry(*key)
+            && !entry.is_partial
+            && self.log.read_state(|state| state.is_session_closed(entry.session))
+        {
+            let byte_count = range.end.saturating_sub(range.start).min(CHUNK_BYTES);
+            self.log.get_pacer().delay_request(byte_count).await;
+        }
+    }
+
+    /// Answers `StorageRequest::DeleteFiles`. Fails only if every group of the files has failed.
+    pub(super) async fn delete_in_groups(
+        self: &Arc<Self>,
+        files: Vec<(FileKey, SessionId)>,
+    ) -> Result<(), ServerError> {
+        let mut groups = files.chunks(DELETION_GROUP_LENGTH);
+        let mut result = self.delete_files(groups.next().unwrap_or_default().to_vec()).await;
+        for group in groups {
+            self.log.get_pacer().delay_request(group.len() as u64 * DELETION_BYTES).await;
+            result = result.or(self.delete_files(group.to_vec()).await);
+        }
+        result
+    }
+}
