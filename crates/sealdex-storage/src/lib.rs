@@ -11,6 +11,7 @@ pub mod rebalancing;
 pub mod repair_plan;
 mod replica_reader;
 mod segment_file;
+mod segment_placement;
 mod segment_writer;
 
 use std::time::Duration;
@@ -26,6 +27,7 @@ use sealdex_protocol::{ObjectId, SegmentId, ServerAddress};
 use sealdex_transport::transfer::{IDLE_TIMEOUT, estimate_transfer_time};
 use sealdex_transport::{CallError, Connections, Lane};
 pub use segment_file::{SegmentFile, SegmentSink};
+pub use segment_placement::count_excess_bytes;
 pub use segment_writer::write_segment;
 
 /// Transfers up to this size use [`Lane::Interactive`], so that they do not queue behind chunks.

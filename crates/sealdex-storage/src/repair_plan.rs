@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | A replica's server is marked down | A substitute copies the segment. | After 3 s plus 40 s per GB; after 3 s if only one replica is up |
 //! | Every replica of a segment is down | A gateway rebuilds it, and uploads a large one to one server, or a second if that is slow. Meanwhile, all copies wait 80 s more per GB. | At once |
-//! | A preferred server lacks a segment | It copies the segment, and then the surplus replica is dropped. | At once |
+//! | A preferred server lacks a segment, and has the space for it | It copies the segment, and then the surplus replica is dropped. | At once |
 //! | A preferred server is up but makes no copy, and fewer than 3 exist, or they could span another zone | The next server in rank copies the segment. | After 20 s plus 200 s per GB |
 //! | A gateway reaches no holder of a segment, although they are up | A server that it reaches copies the segment, and keeps it while the gateway asks. | After about 6 s |
 //! | An object is not durable: holders were replaced or removed or lost fragments, or the cluster grew | It is encoded again for the servers that are up. | At once |
@@ -19,21 +19,36 @@
 
 use std::ops::Bound;
 
-use sealdex_protocol::catalog::{ObjectLayout, Run};
+use sealdex_protocol::catalog::{ObjectLayout, Run, SegmentLayout};
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::membership::{Member, MemberState, Membership};
+use sealdex_protocol::placement::PlacementKey;
 use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{ObjectId, ServerId, placement};
 
 use super::object_writer::{get_data_fragment_count, limit_data_count};
 
-/// Counts the segments that lack a preferred replica, and the objects that are not durable or
-/// not verified. Visits every object.
-pub fn count_pending_repairs(state: &ClusterState) -> (usize, usize) {
+/// Counts the segments that lack a replica, and the objects that are not durable or not verified.
+/// A substitute stands in for a preferred server unless `has_space` for the segment's bytes there.
+/// Visits every object.
+pub fn count_pending_repairs(
+    state: &ClusterState,
+    has_space: impl Fn(ServerId, u64) -> bool,
+) -> (usize, usize) {
     let membership = &state.membership;
     let runs = state.catalog.iter_segment_runs().filter(|run| {
-        let preferred = placement::get_preferred_replicas(membership, run.shard);
-        preferred.iter().any(|server| !run.segment.replicas.contains(server))
+        let SegmentLayout { length, replicas, .. } = &run.segment;
+        let preferred = placement::get_preferred_replicas(
+            membership,
+            PlacementKey::from_run(run, state.version),
+        );
+        let holders = replicas.iter().filter_map(|&server| membership.get_member(server));
+        holders.filter(|member| member.state.is_target() && !member.is_down).count()
+            < preferred.len()
+            || preferred
+                .iter()
+                .any(|&server| !replicas.contains(&server) && has_space(server, *length))
     });
     let placements = state.objects.iter_placements();
     let not_durable = placements.filter(|(layout, _)| !membership.is_durable(layout));
@@ -55,9 +70,14 @@ pub enum ReplicaAction {
     Drop { min_remaining: usize },
 }
 
-/// Returns what `server` should do about the segment of `run`.
-pub fn plan_replica(membership: &Membership, run: &Run, server: ServerId) -> Option<ReplicaAction> {
-    let mut ranking = placement::rank_servers(membership, run.shard);
+/// Returns what `server` should do about the segment of `run`, in a cluster of `version`.
+pub fn plan_replica(
+    membership: &Membership,
+    version: Version,
+    run: &Run,
+    server: ServerId,
+) -> Option<ReplicaAction> {
+    let mut ranking = placement::rank_servers(membership, PlacementKey::from_run(run, version));
     let is_replica =
         |member: &&&Member| !member.is_down && run.segment.replicas.contains(&member.id);
     // Without a source there is nothing to copy. A gateway rebuilds the segment from its records.

@@ -12,16 +12,18 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::membership::{Member, Membership};
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::placement::{self, PlacementKey};
 use sealdex_protocol::segment_trailer::TRAILER_BYTES;
 use sealdex_protocol::storage_message::{
     CHUNK_BYTES, CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile, StorageRequest,
 };
-use sealdex_protocol::{SegmentId, ServerId, SessionId, Shard, placement};
+use sealdex_protocol::{SegmentId, ServerId, SessionId};
 use sealdex_transport::{CallError, Connections, Lane};
 use tokio::sync::{OnceCell, SetOnce};
 use tokio_util::sync::CancellationToken;
 
 use super::segment_file::SegmentFile;
+use super::segment_placement::rank_servers_by_space;
 use super::{Failures, StorageError, call_storage, estimate_transfer_time, health, read_file};
 
 /// The least time after which a substitute is started for an unfinished replica.
@@ -35,12 +37,11 @@ pub async fn write_segment(
     connections: &Connections,
     membership: &Membership,
     session: SessionId,
-    segment: SegmentId,
-    shard: Shard,
+    key: PlacementKey,
     data: impl Into<SegmentFile>,
     replica_count: usize,
 ) -> Result<Vec<ServerId>, StorageError> {
-    let data = data.into();
+    let (segment, data) = (key.segment, data.into());
     let length = data.get_length();
     let chunks = vec![Chunk::default(); length.div_ceil(CHUNK_BYTES) as usize];
     let stripes = Vec::from_iter((0..replica_count).map(|_| CancellationToken::new()));
@@ -48,7 +49,8 @@ pub async fn write_segment(
     let writer =
         &SegmentWriter { connections, session, segment, data, read_error, chunks, stripes };
     let mut candidates = Vec::from_iter(
-        placement::rank_servers(membership, shard)
+        rank_servers_by_space(connections, membership, key, length)
+            .await
             .into_iter()
             .map(|member| (member, health::is_writable(connections, member))),
     );

@@ -4,13 +4,13 @@ pub(crate) mod redundancy;
 
 use std::collections::BTreeSet;
 
-use sealdex_protocol::codec;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::state::{ClusterState, PackTable};
 use sealdex_protocol::storage_message::DiskReserve;
 use sealdex_protocol::zone::Zone;
-use sealdex_storage::repair_plan;
+use sealdex_protocol::{ServerId, codec};
+use sealdex_storage::{count_excess_bytes, repair_plan};
 use sealdex_transport::process;
 use sealdex_transport::waits::{LongWaits, list_long_waits};
 use serde::Serialize;
@@ -320,7 +320,13 @@ impl Client {
         let leader = cluster.log.get_leader_number().filter(|_| has_leader);
         Ok(tokio::task::spawn_blocking(move || {
             let Redundancy { state, suspects, .. } = &redundancy;
-            let (segments, objects) = repair_plan::count_pending_repairs(state);
+            let has_space = |id: ServerId, length| {
+                let server = servers.iter().find(|server| server.number == id.number);
+                let disk_space =
+                    server.and_then(|server| server.free_disk_bytes.zip(server.total_disk_bytes));
+                disk_space.is_none_or(|disk_space| count_excess_bytes(disk_space, length) == 0)
+            };
+            let (segments, objects) = repair_plan::count_pending_repairs(state, has_space);
             let objects = objects.max(suspects.len());
             let membership = &state.membership;
             ClusterStatus {

@@ -2,7 +2,7 @@
 
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Command, Rejection, Task, Update};
-use sealdex_protocol::placement::get_preferred_replicas;
+use sealdex_protocol::placement::{PlacementKey, get_preferred_replicas};
 
 use super::*;
 use crate::cluster::{ObjectWriter, Payload};
@@ -16,7 +16,12 @@ pub(super) async fn stop_replicas(servers: &mut InProcessCluster, client: &Clien
         let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
         let [run] = &catalog.runs[..] else { panic!("expected one run") };
         replicas.clone_from(&run.run.segment.replicas);
-        let preferred = get_preferred_replicas(&client.0.cluster.get_membership(), run.run.shard);
+        let preferred = client.0.cluster.read_state(|state| {
+            get_preferred_replicas(
+                &state.membership,
+                PlacementKey::from_run(&run.run, state.version),
+            )
+        });
         BTreeSet::from_iter(&replicas) == BTreeSet::from_iter(&preferred)
     })
     .await;

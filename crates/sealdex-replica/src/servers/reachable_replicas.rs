@@ -11,8 +11,9 @@ use sealdex_protocol::SegmentId;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_protocol::membership::{Member, Membership};
 use sealdex_protocol::message::Request;
-use sealdex_protocol::placement::{get_preferred_replicas, rank_servers};
+use sealdex_protocol::placement::{PlacementKey, get_preferred_replicas, rank_servers};
 use sealdex_protocol::storage_message::StorageRequest;
+use sealdex_protocol::version::Version;
 use sealdex_transport::{CallError, Lane};
 use tokio::time::sleep;
 
@@ -28,8 +29,9 @@ impl Servers {
         let mut silent = BTreeSet::new();
         loop {
             sleep(PROBE_INTERVAL).await;
-            let (membership, catalog) =
-                self.log.read_state(|state| (state.membership.clone(), state.catalog.clone()));
+            let (membership, catalog, version) = self.log.read_state(|state| {
+                (state.membership.clone(), state.catalog.clone(), state.version)
+            });
             let probes = membership.members.iter().map(|member| async {
                 (!member.is_down && !self.send_request(member, Vec::new()).await)
                     .then_some(member.id.number)
@@ -38,7 +40,8 @@ impl Servers {
             let unreachable = &latest & &silent;
             silent = latest;
             if !unreachable.is_empty() {
-                let requests = assign_segments(&membership, &catalog, &unreachable).into_values();
+                let requests =
+                    assign_segments(&membership, &catalog, version, &unreachable).into_values();
                 join_all(requests.map(|(member, ids)| self.send_request(member, ids))).await;
             }
         }
@@ -62,13 +65,15 @@ impl Servers {
 fn assign_segments<'a>(
     membership: &'a Membership,
     catalog: &Catalog,
+    version: Version,
     unreachable: &BTreeSet<u16>,
 ) -> BTreeMap<u16, (&'a Member, Vec<SegmentId>)> {
     let mut requests = BTreeMap::new();
     for run in catalog.iter_segment_runs() {
-        let mut reachable = rank_servers(membership, run.shard);
+        let key = PlacementKey::from_run(run, version);
+        let mut reachable = rank_servers(membership, key);
         reachable.retain(|member| !member.is_down && !unreachable.contains(&member.id.number));
-        let preferred = get_preferred_replicas(membership, run.shard);
+        let preferred = get_preferred_replicas(membership, key);
         let chosen = match reachable.iter().find(|member| run.segment.replicas.contains(&member.id))
         {
             None => &reachable[..reachable.len().min(COPY_COUNT)],

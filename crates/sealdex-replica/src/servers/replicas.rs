@@ -9,6 +9,7 @@ use sealdex_protocol::chain::Digest;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::membership::{Member, Membership};
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError};
+use sealdex_protocol::placement::PlacementKey;
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::{FileKey, StorageRequest};
 use sealdex_protocol::{SegmentId, SessionId, Shard};
@@ -54,8 +55,11 @@ impl Servers {
             &self.context.connections,
             &membership,
             session,
-            id,
-            shard,
+            PlacementKey {
+                segment: id,
+                shard,
+                version: self.log.read_state(|state| state.version),
+            },
             file,
             replica_count,
         )

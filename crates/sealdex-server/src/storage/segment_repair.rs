@@ -64,8 +64,9 @@ impl Storage {
         &self,
         pending: &mut HashMap<SegmentId, PendingCopy>,
     ) -> Option<(Arc<Run>, Vec<u16>)> {
-        let (membership, catalog) =
-            self.log.read_state(|state| (state.membership.clone(), state.catalog.clone()));
+        let (membership, catalog, version) = self
+            .log
+            .read_state(|state| (state.membership.clone(), state.catalog.clone(), state.version));
         let is_rebuilding = self.log.read_state(|state| {
             state.sessions.values().any(|session| matches!(session.task, Task::Rebuild(_)))
         });
@@ -79,7 +80,7 @@ impl Storage {
                 true if !list_replicas(&membership, &run.segment, false).is_empty() => {
                     Some(ReplicaAction::Copy { fallback_rank: 0 })
                 }
-                _ => plan_replica(&membership, run, server),
+                _ => plan_replica(&membership, version, run, server),
             };
             match action {
                 Some(ReplicaAction::Copy { fallback_rank }) => {

@@ -10,9 +10,11 @@ use rand::prelude::*;
 use sealdex_protocol::catalog::{Envelope, Run, SegmentLayout};
 use sealdex_protocol::command::{Command, Publication, Task, Update, Upload};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply};
+use sealdex_protocol::placement::PlacementKey;
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_segment::format::blocks::insert_checksums;
 use sealdex_segment::format::layout::{Header, Layout};
@@ -54,8 +56,8 @@ impl Fixture {
             let (id, shard) = (SegmentId::generate(), Shard { depth: 2, prefix });
             let data = create_segment(id, length as u32);
             let length = data.len() as u64;
-            let replicas =
-                write_segment(&fixture.connections, &membership, session, id, shard, data, 3);
+            let key = PlacementKey { segment: id, shard, version: *Version::SUPPORTED.end() };
+            let replicas = write_segment(&fixture.connections, &membership, session, key, data, 3);
             let segment = SegmentLayout { id, length, replicas: replicas.await.unwrap() };
             runs.push(Arc::new(Run {
                 id: RunId::generate(),
@@ -154,7 +156,7 @@ impl Fixture {
             });
             !has_surplus
                 && !state.membership.is_changing()
-                && count_pending_repairs(state) == (0, 0)
+                && count_pending_repairs(state, |_, _| true) == (0, 0)
         })
         .await
     }

@@ -7,13 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::prelude::*;
-use sealdex_protocol::ServerAddress;
 use sealdex_protocol::membership::Membership;
-use sealdex_protocol::message::{Request, Response, Role, ServerError};
+use sealdex_protocol::message::{Request, Response, Role, ServerError, ServerStatus};
+use sealdex_protocol::placement::PlacementKey;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::{
     CHUNK_BYTES, ChunkSource, FileKey, StorageRequest, StorageResponse,
 };
+use sealdex_protocol::version::Version;
+use sealdex_protocol::{SegmentId, ServerAddress, Shard};
 use sealdex_transport::tls::CertificateAuthority;
 use sealdex_transport::{Connections, Handler, Lane, ReservedPort, serve};
 use tokio::net::TcpListener;
@@ -40,6 +42,8 @@ pub struct MockServer {
     /// Requests other than probes, including those that failed.
     pub request_count: usize,
     pub inline_chunk_bytes: usize,
+    /// The free and the total bytes that its status reports.
+    pub disk_space: Option<(u64, u64)>,
 }
 
 pub struct MockCluster {
@@ -92,6 +96,12 @@ impl MockCluster {
             .map(|server| std::mem::take(&mut server.request_count))
             .collect()
     }
+}
+
+/// Returns the key of a new segment, which always has the same servers.
+pub fn generate_placement_key() -> PlacementKey {
+    let shard = Shard { depth: 1, prefix: 0 };
+    PlacementKey { segment: SegmentId::generate(), shard, version: Version::V11 }
 }
 
 pub fn generate_bytes(length: usize) -> Bytes {
@@ -167,6 +177,10 @@ impl Handler for MockHandler {
         _: Lane,
         request: Request,
     ) -> Result<Response, ServerError> {
+        if let Request::GetStatus = request {
+            let disk_space = self.servers.lock()[self.index].disk_space;
+            return Ok(Response::Status(ServerStatus { disk_space, ..Default::default() }));
+        }
         let Request::Storage(request) = request else { return Err(ServerError::Forbidden) };
         let result = self.execute_request(request);
         let fault = self.servers.lock()[self.index].fault;

@@ -6,12 +6,19 @@ use rand::prelude::*;
 use sealdex_protocol::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::membership::{MemberState, Membership};
-use sealdex_protocol::placement::get_preferred_replicas;
+use sealdex_protocol::placement::{PlacementKey, get_preferred_replicas};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::version::Version;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, ServerAddress, Shard};
 use sealdex_storage::rebalancing::{RebalancingPlan, RebuiltFragments};
-use sealdex_storage::repair_plan::{ObjectDefect, ObjectPlanner, ReplicaAction, plan_replica};
+use sealdex_storage::repair_plan::{
+    ObjectDefect, ObjectPlanner, ReplicaAction, count_pending_repairs, plan_replica,
+};
+
+fn create_key(shard: Shard) -> PlacementKey {
+    PlacementKey { segment: SegmentId([0; 16]), shard, version: Version::V11 }
+}
 
 fn create_membership(numbers: impl Iterator<Item = u16>) -> Membership {
     let addresses: Vec<_> =
@@ -21,8 +28,8 @@ fn create_membership(numbers: impl Iterator<Item = u16>) -> Membership {
 
 /// Returns the server numbers of the replicas of each shard at `depth`.
 fn assign_shards(membership: &Membership, depth: u8) -> Vec<BTreeSet<u16>> {
-    let replicas =
-        (0..1 << depth).map(|prefix| get_preferred_replicas(membership, Shard { depth, prefix }));
+    let replicas = (0..1 << depth)
+        .map(|prefix| get_preferred_replicas(membership, create_key(Shard { depth, prefix })));
     replicas.map(|servers| servers.iter().map(|server| server.number).collect()).collect()
 }
 
@@ -37,10 +44,10 @@ fn count_copies(before: &Membership, after: &Membership, depth: u8) -> BTreeMap<
 
 #[test]
 fn groups_are_disjoint_and_balanced_and_shallow_shards_add_no_group() {
-    for server_count in [6, 7, 9, 20, 40, 100] {
+    for server_count in [6, 9, 21, 39, 99] {
         let membership = create_membership(1..=server_count);
         let mut shallower_groups = Vec::new();
-        for depth in 0..8 {
+        for depth in 1..8 {
             let mut counts: BTreeMap<_, usize> = BTreeMap::new();
             for group in assign_shards(&membership, depth) {
                 *counts.entry(group).or_default() += 1;
@@ -51,6 +58,67 @@ fn groups_are_disjoint_and_balanced_and_shallow_shards_add_no_group() {
             assert!(shallower_groups.iter().all(|group| counts.contains_key(group)));
             shallower_groups = counts.into_keys().collect();
         }
+    }
+}
+
+#[test]
+fn every_server_holds_segments_and_a_spare_takes_from_one_group() {
+    for server_count in 6..=41 {
+        let zones = String::from_iter("abcd".chars().cycle().take(server_count.into()));
+        let zoned = Arc::unwrap_or_clone(create_zoned_state(&zones).membership);
+        for membership in [create_membership(1..=server_count), zoned] {
+            let group_count = usize::from(server_count / 3);
+            let counts = count_copies(&Membership::default(), &membership, 7);
+            assert_eq!(counts.len(), usize::from(server_count));
+            assert!(counts.values().all(|&count| count <= 128_usize.div_ceil(group_count)));
+            let replica_sets = BTreeSet::from_iter(assign_shards(&membership, 7));
+            assert!(replica_sets.len() <= group_count + 3 * usize::from(server_count % 3));
+        }
+    }
+    // 48 replicas leave at least 8 of 40 servers with two.
+    let counts = count_copies(&Membership::default(), &create_membership(1..=40), 4);
+    assert_eq!((counts.len(), counts.values().filter(|&&count| count > 1).count()), (40, 8));
+}
+
+#[test]
+fn segments_of_the_root_shard_are_spread_over_the_groups() {
+    let (membership, mut random) = (create_membership(1..=39), StdRng::seed_from_u64(1));
+    let mut counts: BTreeMap<_, usize> = BTreeMap::new();
+    for _ in 0..1300 {
+        let replicas = get_preferred_replicas(
+            &membership,
+            PlacementKey { segment: SegmentId(random.random()), ..create_key(Shard::ROOT) },
+        );
+        *counts.entry(BTreeSet::from_iter(replicas.iter().map(|id| id.number))).or_default() += 1;
+    }
+    assert!(counts.keys().eq(&BTreeSet::from_iter(assign_shards(&membership, 4))));
+    assert!(counts.values().all(|count| (60..140).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn unfinalized_cluster_keeps_the_placement_of_the_previous_release() {
+    let (membership, mut random) = (create_membership(1..=8), StdRng::seed_from_u64(1));
+    let leaves = (0..8).map(|prefix| (Shard { depth: 3, prefix }, prefix as u16 / 4));
+    for (shard, group) in leaves.chain([(Shard::ROOT, 1); 20]) {
+        let key =
+            PlacementKey { segment: SegmentId(random.random()), shard, version: Version::V10 };
+        let replicas = get_preferred_replicas(&membership, key);
+        let numbers = BTreeSet::from_iter(replicas.iter().map(|id| id.number));
+        assert!(numbers.into_iter().eq(3 * group + 1..=3 * group + 3), "{shard:?}");
+    }
+}
+
+#[test]
+fn substitute_for_a_server_without_space_is_no_pending_repair() {
+    let mut state = create_zoned_state("abcde");
+    let servers = Vec::from_iter(state.membership.members.iter().map(|member| member.id));
+    for (replicas, has_space, expected) in [(1..4, true, 1), (1..4, false, 0), (1..3, false, 1)] {
+        let segment =
+            SegmentLayout { id: SegmentId([1; 16]), length: 1, replicas: servers[replicas].into() };
+        let (id, shard) = (RunId([0; 16]), Shard::ROOT);
+        let run = Run { id, shard, version: 1, descriptor: Envelope::default(), segment };
+        Arc::make_mut(&mut state.catalog).runs = vec![run.into()];
+        assert_eq!(count_pending_repairs(&state, |_, _| has_space), (expected, 0));
     }
 }
 
@@ -76,7 +144,8 @@ fn growth_copies_shards_only_to_the_new_servers() {
 
 #[test]
 fn a_removal_moves_at_most_one_group_and_one_server() {
-    for (server_count, max_copies) in [(40, 10), (39, 40)] {
+    // Each server that becomes a spare, or ceases to be one, moves up to 9 more.
+    for (server_count, max_copies) in [(40, 10 + 9), (39, 40 + 2 * 9)] {
         let before = create_membership(1..=server_count);
         for removed in 1..=server_count {
             let after = create_membership((1..=server_count).filter(|&number| number != removed));
@@ -119,7 +188,7 @@ fn replica_actions_converge_to_the_preferred_replicas() {
         for _ in 0..2 {
             servers.shuffle(&mut random);
             for &server in &servers {
-                match plan_replica(&membership, &run, server) {
+                match plan_replica(&membership, Version::V11, &run, server) {
                     Some(ReplicaAction::Copy { .. }) => run.segment.replicas.push(server),
                     Some(ReplicaAction::Drop { min_remaining }) => {
                         run.segment.replicas.retain(|&replica| replica != server);
@@ -129,7 +198,8 @@ fn replica_actions_converge_to_the_preferred_replicas() {
                 }
             }
         }
-        let expected = BTreeSet::from_iter(get_preferred_replicas(&membership, run.shard));
+        let expected =
+            BTreeSet::from_iter(get_preferred_replicas(&membership, create_key(run.shard)));
         assert_eq!(BTreeSet::from_iter(run.segment.replicas), expected);
     }
 }
@@ -194,11 +264,11 @@ fn repair_adds_a_zone_and_keeps_it() {
         let mut run =
             Run { id: RunId([0; 16]), shard, version: 1, descriptor: Envelope::default(), segment };
         // The preferred servers have full disks.
-        let preferred = get_preferred_replicas(&membership, shard);
+        let preferred = get_preferred_replicas(&membership, create_key(shard));
         let mut action_counts = [0; 3];
         for action_count in &mut action_counts {
             for &server in servers.iter().filter(|server| !preferred.contains(server)) {
-                match plan_replica(&membership, &run, server) {
+                match plan_replica(&membership, Version::V11, &run, server) {
                     Some(ReplicaAction::Copy { .. }) => run.segment.replicas.push(server),
                     Some(ReplicaAction::Drop { .. }) => {
                         run.segment.replicas.retain(|&replica| replica != server)
@@ -265,7 +335,8 @@ fn equal_zones_use_every_server_and_a_spare_replaces_a_removed_one() {
     let mut state = create_zoned_state("aaaaabbbbcccc");
     let before = state.membership.clone();
     change_membership(&mut state, MembershipCommand::RemoveServer(1));
-    assert_eq!(Vec::from_iter(count_copies(&before, &state.membership, 6).into_values()), [16]);
+    // The spare has shared the 16 shards of that server, and had 12 of them.
+    assert_eq!(Vec::from_iter(count_copies(&before, &state.membership, 6).into_values()), [4]);
 }
 
 #[tokio::test]

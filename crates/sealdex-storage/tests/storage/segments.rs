@@ -1,10 +1,10 @@
 use std::time::Duration;
 
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey};
-use sealdex_protocol::{SegmentId, SessionId, Shard};
+use sealdex_protocol::{SegmentId, SessionId};
 use sealdex_storage::{ReplicaReader, StorageError, write_segment};
 
-use crate::mock_cluster::{Fault, MockCluster, generate_bytes};
+use crate::mock_cluster::{Fault, MockCluster, generate_bytes, generate_placement_key};
 
 const LARGE_LENGTH: usize = CHUNK_BYTES as usize * 2 + 1000;
 
@@ -19,16 +19,10 @@ async fn write_and_check_replicas(
     replica_count: usize,
 ) -> Result<Vec<u16>, StorageError> {
     let MockCluster { connections, membership, servers } = cluster;
-    let (segment, data) = (SegmentId::generate(), generate_bytes(length));
-    let replicas = write_segment(
-        connections,
-        membership,
-        SessionId(1),
-        segment,
-        Shard::ROOT,
-        data.clone(),
-        replica_count,
-    );
+    let (key, data) = (generate_placement_key(), generate_bytes(length));
+    let segment = key.segment;
+    let replicas =
+        write_segment(connections, membership, SessionId(1), key, data.clone(), replica_count);
     let mut numbers: Vec<u16> = replicas.await?.iter().map(|replica| replica.number).collect();
     for &number in &numbers {
         assert!(
@@ -111,5 +105,21 @@ async fn a_copy_continues_from_another_replica_and_stays_with_it() {
         cluster.take_request_counts();
         assert!(reader.read_range(key, 200_000..400_000).await.unwrap() == data[200_000..]);
         assert_eq!(cluster.take_request_counts()[1], 1, "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn segment_makes_no_server_nearly_full_while_another_has_space() {
+    let cluster = MockCluster::start(5).await;
+    // Such a disk is nearly full with less than 200,000 free bytes.
+    for (free_bytes, expected) in [
+        ([201_000, 201_000, 201_000, 900_000, 900_000], [1, 2, 3]),
+        ([200_999, 201_000, 100_000, 900_000, 900_000], [2, 4, 5]),
+        ([100_000, 130_000, 110_000, 140_000, 120_000], [2, 4, 5]),
+    ] {
+        for (server, free_bytes) in cluster.servers.lock().iter_mut().zip(free_bytes) {
+            server.disk_space = Some((free_bytes, 1_000_000));
+        }
+        assert_eq!(write_and_check(&cluster, 1000).await.unwrap(), expected);
     }
 }

@@ -35,7 +35,8 @@ async fn wait_until_largest_segment_is_placed(cluster: &mut Cluster) -> Result<S
         let state = fetch_state(cluster).await?;
         let run = state.catalog.runs.iter().max_by_key(|run| run.segment.length).unwrap();
         let is_placed = state.membership.members.iter().all(|member| {
-            !member.is_down && plan_replica(&state.membership, run, member.id).is_none()
+            !member.is_down
+                && plan_replica(&state.membership, state.version, run, member.id).is_none()
         });
         if is_placed {
             return Ok(run.segment.clone());
