@@ -15,7 +15,8 @@
 //! Servers that are only down cause no object repair: they are part of the minority that every
 //! object already tolerates. The servers that are up divide the objects among themselves by ID, and
 //! take over from one that makes no progress for 5 s. Each server copies segments at up to 100
-//! MB/s, encodes objects at up to 24 MB/s and scrubs at 4 MB/s on average.
+//! MB/s, encodes objects at up to 24 MB/s and scrubs at 4 MB/s on average. Copies and encoding slow
+//! down while they [delay requests](sealdex_transport::pacing).
 
 use std::ops::Bound;
 

@@ -73,7 +73,7 @@ mod requests;
 mod rpc;
 mod scrubbing;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod truncation;
 mod types;
 mod wire;

@@ -1,5 +1,6 @@
 //! Drives one replica directly, in the role of its leaders or of its Raft core.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,8 +10,8 @@ use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
-use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{ClusterId, ServerAddress, ServerId, codec};
+use sealdex_protocol::state::{ClusterState, Session};
+use sealdex_protocol::{ClusterId, ServerAddress, ServerId, SessionId, codec};
 use sealdex_testkit::InProcessCluster;
 use sealdex_transport::Connections;
 use sealdex_transport::tls::{CertificateAuthority, TlsIdentity};
@@ -19,6 +20,7 @@ use tokio::time::timeout;
 
 use super::disk::{LogDirectory, format_data_directory};
 use super::entry_relay::{RelayReply, create_reply};
+use super::handle::LogHandle;
 use super::recovery::gateway_heads::GatewayHeads;
 use super::recovery::reports::Report;
 use super::replica::{Replica, ReplicaFiles};
@@ -29,10 +31,23 @@ use super::types::{Entry, LogId, Vote, to_entry_id, to_node_id};
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 fn format_directory() -> TempDir {
+    format_with_sessions(BTreeMap::new())
+}
+
+/// Returns the log of a server that has `sessions`, and that no leader reaches.
+pub(crate) async fn start_idle_log(sessions: BTreeMap<SessionId, Session>) -> (TempDir, LogHandle) {
+    let directory = format_with_sessions(sessions);
+    let replica = start_follower(&directory).await;
+    (directory, LogHandle(replica))
+}
+
+fn format_with_sessions(sessions: BTreeMap<SessionId, Session>) -> TempDir {
     let directory = TempDir::new().unwrap();
     // The follower is never activated, so it calls no address.
     let founders = [1, 2, 3].map(|number| ServerAddress { number, address: String::new() });
-    format_data_directory(&directory, ClusterId([1; 16]), 1, ClusterState::new(&founders)).unwrap();
+    let mut state = ClusterState::new(&founders);
+    state.sessions = sessions;
+    format_data_directory(&directory, ClusterId([1; 16]), 1, state).unwrap();
     directory
 }
 

@@ -19,35 +19,14 @@ use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile, StorageRequest};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 
 use super::Storage;
+use super::write_window::BACKGROUND_STEP_BYTES;
 
-/// Background work writes this much between two fsyncs, and other work a whole chunk.
-const BACKGROUND_STEP_BYTES: usize = 1 << 20;
-/// Concurrent fsyncs of small files share a commit of the file system, so this many may overlap.
-const MAX_CONCURRENT_WRITES: u32 = 16;
 const DELETION_GROUP_LENGTH: usize = 128;
 /// What the pacer counts for each deleted file.
 const DELETION_BYTES: u64 = 32 << 10;
-
-/// Admits one large background write at a time, or several small ones.
-pub(super) struct WriteWindow(Semaphore);
-
-impl Default for WriteWindow {
-    fn default() -> Self {
-        Self(Semaphore::new(MAX_CONCURRENT_WRITES as usize))
-    }
-}
-
-impl WriteWindow {
-    async fn admit_write(&self, byte_count: u64) -> SemaphorePermit<'_> {
-        let share = byte_count
-            .div_ceil(2 * BACKGROUND_STEP_BYTES as u64 / u64::from(MAX_CONCURRENT_WRITES));
-        let permits = self.0.acquire_many(share.clamp(1, MAX_CONCURRENT_WRITES.into()) as u32);
-        permits.await.expect("the semaphore is never closed")
-    }
-}
 
 /// The right to write a part of a file.
 pub(super) struct WritePermit<'a> {
@@ -116,5 +95,72 @@ impl Storage {
             result = result.or(self.delete_files(group.to_vec()).await);
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use sealdex_protocol::state::Session;
+    use sealdex_protocol::storage_message::ChunkSource;
+    use sealdex_protocol::{ObjectId, SegmentId};
+    use sealdex_transport::Connections;
+    use sealdex_transport::tls::CertificateAuthority;
+    use tokio::time::{Instant, timeout};
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::log::tests::start_idle_log;
+
+    #[tokio::test]
+    async fn only_background_writes_wait_and_they_end_whatever_the_pacer_owes() {
+        let tasks = [Task::Upload, Task::Seal, Task::Merge(Vec::new()), Task::Import, Task::Repair];
+        let sessions = tasks.map(|task| Session { task, pinned_objects: Default::default() });
+        let (directory, log) = start_idle_log((1..).map(SessionId).zip(sessions).collect()).await;
+        let identity = CertificateAuthority::generate().unwrap().issue_server(1).unwrap();
+        let (path, connections) =
+            (directory.path().join("files"), Connections::new(&identity).unwrap());
+        let storage =
+            Storage::start(path, None, log.clone(), connections, CancellationToken::new()).unwrap();
+        let write_file = async |session: u64, is_chunk: bool| {
+            let key = match is_chunk {
+                true => FileKey::for_segment(SegmentId::generate()),
+                false => FileKey::for_fragment(ObjectId::generate(), 1),
+            };
+            let (session, server, data) =
+                (SessionId(session), log.server_id(), vec![1; 100].into());
+            let file = NewFile { key, length: 100, session, server, is_repair: false };
+            let request = match is_chunk {
+                true => StorageRequest::WriteChunk {
+                    file,
+                    chunk_index: 0,
+                    source: ChunkSource::Inline(data),
+                },
+                false => StorageRequest::WriteFragment { file, data },
+            };
+            timeout(Duration::from_secs(60), storage.handle(request)).await.unwrap().unwrap();
+        };
+
+        log.get_pacer().wait_for_turn(1 << 50).await;
+        let start_time = Instant::now();
+        write_file(3, true).await;
+        assert!(start_time.elapsed() >= Duration::from_secs(1));
+
+        let permits = join_all(
+            [&storage.chunk_window, &storage.fragment_window]
+                .map(|window| window.admit_write(CHUNK_BYTES)),
+        )
+        .await;
+        let write_files =
+            |session| join_all([true, false].map(|is_chunk| write_file(session, is_chunk)));
+        join_all([1, 2].map(write_files)).await;
+        let stored_bytes = storage.get_disk_bytes();
+        let mut background = join_all([3, 4, 5].map(write_files));
+        assert!(timeout(Duration::from_millis(1500), &mut background).await.is_err());
+        assert_eq!(storage.get_disk_bytes(), stored_bytes);
+        drop(permits);
+        background.await;
     }
 }

@@ -17,6 +17,7 @@
 //! run on up to 128 threads, so that their disk reads overlap. So do all requests for what is not
 //! locked, while the process incurs major page faults.
 //!
+//! Merges, imports, repair and `verify` [yield](background_io) the disk and the link to requests.
 //! The scrub reads 4 MB a second, in steps of 1 MiB. A verification evicts the text lists that it has
 //! read, unless they fit in memory.
 //!
@@ -34,7 +35,7 @@
 //!
 //! | Free space | Effect |
 //! |---|---|
-//! | Under 4 GiB (a fifth of a disk smaller than 20 GiB) | The server refuses copies of segments, and fragments of objects that are durable already. |
+//! | Under 4 GiB (a fifth of a disk smaller than 20 GiB) | New segments go to other servers if those have space. The server refuses copies of segments, and fragments of objects that are durable already. |
 //! | Under 1 GiB (a twentieth of such a disk) | It refuses uploads and repairs with "the server's disk is full". |
 //! | Under half of that | It also refuses the files of seals, merges and collections. The rest is left to the log. |
 //!
@@ -55,8 +56,6 @@
 //!   on average. For a 100 kB object on one core, that took 0.09 s with 19 liars among 40 servers
 //!   and 0.06 s with 20 among 100. With 25 among 100, 2 of 20 searches failed. Stop the suspected
 //!   servers to read such an object.
-//! - The last group holds every segment that spans all shards, so it does more work for each
-//!   search.
 //! - The scrub reads through the page cache. It finds damage on the disk only once the file is
 //!   evicted.
 //! - A media error in a mapped segment, or its truncation by another process, ends the server with
@@ -91,13 +90,13 @@ mod segment_repair;
 mod segment_tests;
 mod segment_verifier;
 mod suspect_files;
+mod write_window;
 
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use background_io::WriteWindow;
 use bytes::Bytes;
 use directory::Directory;
 pub(crate) use head_deposits::HeadDeposits;
@@ -117,6 +116,7 @@ use suspect_files::SuspectFiles;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use write_window::WriteWindow;
 
 use crate::log::LogHandle;
 

@@ -82,11 +82,13 @@ async fn work_continues_while_the_latency_only_grows_and_requests_wait_at_most_a
         std::future::ready(LatencySample { latency, has_frequent_reads: true })
     });
     let work = async {
+        pacer.wait_for_turn(150_000_000).await;
+        pacer.wait_for_turn(1_000_000).await;
         let start_time = Instant::now();
-        for _ in 0..160 {
+        for _ in 0..84 {
             pacer.wait_for_turn(1_000_000).await;
         }
-        assert!((5..=10).contains(&start_time.elapsed().as_secs()), "{:?}", start_time.elapsed());
+        assert_eq!(start_time.elapsed().as_secs(), 5, "{:?}", start_time.elapsed());
         pacer.wait_for_turn(1 << 30).await;
         let start_time = Instant::now();
         pacer.delay_request(1).await;

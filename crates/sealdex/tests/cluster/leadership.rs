@@ -91,6 +91,22 @@ fn has_transferred_leadership(cluster: &mut Cluster, number: u16) -> Result<bool
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_leader_of_a_bare_majority_keeps_leadership() -> Result<()> {
+    let mut cluster = Cluster::start(build_options(5)).await?;
+    let leader = cluster.find_leader().await?;
+    for number in (1..=5).filter(|&number| number != leader).take(2) {
+        cluster.get_node(NodeId::Server(number)).pause_process()?;
+    }
+    sleep(Duration::from_secs(2)).await;
+    let leader = cluster.find_leader().await?;
+    let had_transferred = has_transferred_leadership(&mut cluster, leader)?;
+    delay_messages(&cluster, leader, sleep(Duration::from_secs(4))).await;
+    let has_transferred = has_transferred_leadership(&mut cluster, leader)?;
+    ensure!(had_transferred || !has_transferred, "server {leader} transferred leadership");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn slow_leader_transfers_leadership_but_its_slow_successor_does_not() -> Result<()> {
     let mut cluster = Cluster::start(build_options(5)).await?;
     let start_time = Instant::now();
