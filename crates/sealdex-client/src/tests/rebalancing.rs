@@ -252,7 +252,7 @@ async fn objects_of_updates_are_rebalanced_only_once_no_upload_can_join_their_pa
         edit_response(|_| ())
     };
     cluster.servers.set_interceptor(4, Some(Arc::new(refuse_fragments)));
-    let session = cluster.client.0.cluster.open_session(Task::Upload).await.unwrap();
+    let _session = cluster.client.0.cluster.open_session(Task::Upload).await.unwrap();
     for seed in FILE_COUNT..2 * FILE_COUNT {
         cluster.client.put_document(create_file(seed)).await.unwrap();
     }
@@ -264,10 +264,11 @@ async fn objects_of_updates_are_rebalanced_only_once_no_upload_can_join_their_pa
     cluster.run_pass().await;
     assert_eq!(write_count.load(Relaxed), 0);
 
-    drop(session);
-    wait_until(async || {
-        cluster.rebalance_until_done().await;
-        !cluster.list_layouts().iter().any(|(_, layout)| is_incomplete(layout))
-    })
-    .await;
+    let own = &cluster.client.0.cluster;
+    for id in own.read_state(|state| Vec::from_iter(state.sessions.keys().copied())) {
+        _ = own.propose_command(Maintenance::CloseSession(id)).await.unwrap();
+    }
+    assert!(cluster.count_pending_objects().await > 0);
+    cluster.rebalance_until_done().await;
+    assert!(!cluster.list_layouts().iter().any(|(_, layout)| is_incomplete(layout)));
 }

@@ -29,13 +29,14 @@ const MAX_FOLLOWER_COUNT: usize = 2;
 /// The servers that one attempt asks, in order.
 struct Sources<'a> {
     addresses: &'a [ServerAddress],
+    leader_number: u16,
     /// The numbers of those whose chunks it has used.
     senders: Mutex<BTreeSet<u16>>,
 }
 
 impl<'a> Sources<'a> {
-    fn new(addresses: &'a [ServerAddress]) -> Self {
-        Self { addresses, senders: Mutex::default() }
+    fn new(addresses: &'a [ServerAddress], leader: &Witness) -> Self {
+        Self { addresses, leader_number: leader.server.number, senders: Mutex::default() }
     }
 }
 
@@ -60,10 +61,11 @@ impl Log {
         sources.shuffle(&mut rand::rng());
         sources.truncate(MAX_FOLLOWER_COUNT);
         sources.extend(leaders.clone());
-        let (any, leader_only) = (Sources::new(&sources), Sources::new(&leaders));
+        let (any, leader_only) = (Sources::new(&sources, leader), Sources::new(&leaders, leader));
         let changes = match self.download_from(&any, leader.head, start, state_bytes).await {
             Ok((changes, true)) => changes,
             first_result => {
+                self.downloads.record_failure();
                 let (changes, is_consistent) =
                     self.download_from(&leader_only, leader.head, start, state_bytes).await?;
                 let senders = Vec::from_iter(any.senders.into_inner());
@@ -205,7 +207,11 @@ impl Log {
             .await
             .map_err(|cause| describe_failure(cause.as_deref().unwrap_or("no server is known")))?;
         *first_index = index;
-        sources.senders.lock().insert(sources.addresses[index].number);
+        let sender = sources.addresses[index].number;
+        sources.senders.lock().insert(sender);
+        if sender != sources.leader_number {
+            self.downloads.record_progress();
+        }
         Ok(chunk)
     }
 }

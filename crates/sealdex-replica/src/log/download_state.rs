@@ -25,22 +25,39 @@ pub(super) struct Downloads {
 
 #[derive(Default)]
 struct AttemptTimes {
-    /// The first of the consecutive attempts that have had no success.
+    /// The first of the consecutive attempts that have had no success, or its last progress.
     first: Option<Instant>,
     last: Option<Instant>,
+    has_failed: bool,
 }
 
 impl Downloads {
-    /// Records that the leader has named a backlog, or that a part of it is being read.
+    /// Records that the leader has named a backlog.
     pub fn record_attempt(&self) {
         let (times, now) = (&mut *self.times.lock(), Instant::now());
-        let is_consecutive = times.last.is_some_and(|last| now - last < MAX_ATTEMPT_INTERVAL);
-        times.first = times.first.filter(|_| is_consecutive).or(Some(now));
+        if times.last.is_none_or(|last| now - last >= MAX_ATTEMPT_INTERVAL) {
+            *times = AttemptTimes::default();
+        }
+        times.first.get_or_insert(now);
         times.last = Some(now);
     }
 
+    /// Records a chunk from a follower, for which a slow link is no fault of the leader. That ends
+    /// with the first failure, or a leader could have the same chunks read forever.
+    pub fn record_progress(&self) {
+        self.record_attempt();
+        let times = &mut *self.times.lock();
+        if !times.has_failed {
+            times.first = times.last;
+        }
+    }
+
+    pub fn record_failure(&self) {
+        self.times.lock().has_failed = true;
+    }
+
     pub fn record_success(&self) {
-        *self.times.lock() = AttemptTimes { first: None, last: Some(Instant::now()) };
+        *self.times.lock() = AttemptTimes { last: Some(Instant::now()), ..Default::default() };
     }
 
     /// Whether a download explains why the leader's replies do not reach the replica.
@@ -69,6 +86,19 @@ mod tests {
         assert!(!downloads.is_in_progress());
         downloads.record_attempt();
         assert!(downloads.is_in_progress());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_download_has_no_timeout_until_it_fails() {
+        let downloads = Downloads::default();
+        for expected in [true, false] {
+            for _ in 0..2 * DOWNLOAD_TIMEOUT.as_secs() {
+                downloads.record_progress();
+                advance(Duration::from_secs(1)).await;
+            }
+            assert_eq!(downloads.is_in_progress(), expected);
+            downloads.record_failure();
+        }
     }
 
     #[tokio::test(start_paused = true)]
