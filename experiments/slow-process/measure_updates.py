@@ -42,8 +42,9 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--documents", type=int, default=20_000)
     add_option("--rate", type=int, default=1000, help="texts a second")
     add_option("--seconds", type=int, default=45)
-    add_option("--memory-mib", type=int, default=3072, help="of each gateway")
+    add_option("--memory-mib", type=int, default=8192, help="of each gateway")
     add_option("--log-directory", type=Path)
+    add_option("--leader", action="store_true", help="the slow server is the leader at first")
     add_option("fault", choices=FAULTS)
     add_option("process", nargs="?", default="server-4", help="server-N or gateway-N")
     return parser.parse_args()
@@ -133,6 +134,22 @@ class Cluster:
     def wait_for_gateway(self, name: str) -> None:
         wait_until(lambda: self.send_request(name, "/health")[0] == 200)
 
+    def get_leader(self) -> str | None:
+        status, reply = self.send_request(self.gateways[0], "/v1/status")
+        number = json.loads(reply)["leader"] if status == 200 else None
+        return f"server-{number}" if number else None
+
+    def restart_process(self, name: str) -> None:
+        self.processes[name].terminate()
+        self.processes[name].wait()
+        self.start_process(name)
+
+    def move_leadership(self, name: str) -> None:
+        while (leader := self.get_leader()) != name:
+            if leader:
+                self.restart_process(leader)
+            time.sleep(2)
+
     def list_task_seconds(self, task: str) -> list[float]:
         logs = "".join((self.directory / f"{name}.log").read_text() for name in self.gateways)
         matches = re.findall(rf'finished task="{task}" elapsed=([0-9.]+)(m?)s', logs)
@@ -146,9 +163,7 @@ def restart_processes(cluster: Cluster, binary: str, targets: list[str]) -> None
         if is_target := name in targets:
             targets.remove(name)
         time.sleep(2)
-        cluster.processes[name].terminate()
-        cluster.processes[name].wait()
-        cluster.start_process(name)
+        cluster.restart_process(name)
         if is_target:
             cluster.wait_for_gateway(name)
             targets.append(name)
@@ -205,7 +220,7 @@ def measure_load(cluster: Cluster, arguments: argparse.Namespace) -> int:
     assert status == 200, reply
     latencies: dict[str, list[float]] = {"batch": [], "search": []}
     failures: collections.Counter[str] = collections.Counter()
-    tail_lengths = [0]
+    tail_lengths, first_leader = [0], cluster.get_leader()
 
     def send_timed_request(kind: str, due_time: float) -> None:
         numbers = random.sample(range(arguments.documents), BATCH_LENGTH)
@@ -242,6 +257,7 @@ def measure_load(cluster: Cluster, arguments: argparse.Namespace) -> int:
     for task in ["seal", "merge"]:
         print(f"{task}: {format_seconds(cluster.list_task_seconds(task))}")
     print(f"most documents in the tail: {max(tail_lengths)}; load {os.getloadavg()[0]:.0f}")
+    print(f"leader: {first_leader}, then {cluster.get_leader()}")
     for failure, count in failures.most_common():
         print(f"{count} failed: {failure}")
     return failures.total()
@@ -262,6 +278,8 @@ def main() -> int:
                 cluster.start_process(name)
             for name in cluster.gateways:
                 cluster.wait_for_gateway(name)
+            if arguments.leader:
+                cluster.move_leadership(arguments.process)
             return int(measure_load(cluster, arguments) > 0)
         finally:
             cluster.kill_processes()

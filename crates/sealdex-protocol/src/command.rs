@@ -118,6 +118,7 @@ impl Command {
     /// Returns the first version that has this command.
     pub fn get_min_version(&self) -> Version {
         match self {
+            Self::OpenSession(Task::HedgeSeal(_)) => Version::V11,
             Self::OpenSession(Task::Job | Task::Repack(_) | Task::Rebalance)
             | Self::ReplacePacks(_) => Version::V10,
             Self::Update(_)
@@ -196,7 +197,7 @@ pub enum RepairCommand {
 /// What a session is for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
-    /// Seals the updates that precede the session. Excludes other seals.
+    /// Seals the updates that precede the session. Only [`Self::HedgeSeal`] opens another beside it.
     Seal,
     /// Merges these runs. Excludes other tasks on them.
     Merge(Vec<RunId>),
@@ -222,6 +223,9 @@ pub enum Task {
     Repack(Range<Address>),
     /// Stores the fragments that servers lack, from a gateway.
     Rebalance,
+    /// Opens a further [`Self::Seal`] if this is the latest open one. The first of them to publish
+    /// closes the others.
+    HedgeSeal(SessionId),
 }
 
 impl Task {

@@ -19,6 +19,12 @@ use super::call_storage;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A failure is forgotten after this long. It exceeds the timeout of a probe, which renews it.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(8);
+/// A probe is too small to show that a slow server has recovered, so it stays slow for this long.
+const SLOWNESS_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The expiry of each server's slowness.
+static SLOW_SERVERS: LazyLock<Mutex<HashMap<ServerAddress, Instant>>> =
+    LazyLock::new(Mutex::default);
 
 static FAILED_SERVERS: LazyLock<Mutex<HashMap<ServerAddress, Failure>>> =
     LazyLock::new(Mutex::default);
@@ -47,6 +53,18 @@ fn insert_failure(server: &ServerAddress, is_full: bool) {
     let mut servers = FAILED_SERVERS.lock();
     servers.retain(|_, failure| failure.expiry > now);
     servers.insert(server.clone(), failure);
+}
+
+/// Notes that the upload of a segment has ended without the replica of `server`.
+pub fn record_slow_upload(server: &ServerAddress) {
+    let (mut servers, now) = (SLOW_SERVERS.lock(), Instant::now());
+    servers.retain(|_, expiry| *expiry > now);
+    servers.insert(server.clone(), now + SLOWNESS_LIFETIME);
+}
+
+/// Whether [`record_slow_upload`] was recently called for `server`.
+pub fn is_slow(server: &ServerAddress) -> bool {
+    SLOW_SERVERS.lock().get(server).is_some_and(|expiry| *expiry > Instant::now())
 }
 
 /// Whether writes avoid `server` only because it lacks space.

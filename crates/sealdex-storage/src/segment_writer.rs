@@ -2,6 +2,9 @@
 //!
 //! The writer sends each chunk of a large segment once, to the replicas in turn, so that it uses
 //! all of their connections. The other replicas fetch the chunk from its first recipient.
+//!
+//! An upload does not wait for its slowest server. It ends soon after the second replica, and repair
+//! makes the third. For a while, later uploads leave that server's replica to repair from the start.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -20,6 +23,7 @@ use sealdex_protocol::storage_message::{
 use sealdex_protocol::{SegmentId, ServerId, SessionId};
 use sealdex_transport::{CallError, Connections, Lane};
 use tokio::sync::{OnceCell, SetOnce};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::segment_file::SegmentFile;
@@ -30,16 +34,18 @@ use super::{Failures, StorageError, call_storage, estimate_transfer_time, health
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How long a replica waits for a chunk from another replica before the writer sends it directly.
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+/// With this many replicas, searches survive the loss of a server until repair has made the others.
+const MIN_AWAITED_REPLICAS: usize = 2;
 
-/// Stores `data` on `replica_count` servers and returns them. It substitutes servers that
-/// fail or stall, and returns fewer, but at least one, only when no substitute is left.
+/// Stores `data` on up to `replica_count` servers and returns them. It substitutes servers that fail
+/// or stall. It returns fewer than two, but at least one, only when no substitute is left.
 pub async fn write_segment(
     connections: &Connections,
     membership: &Membership,
     session: SessionId,
     key: PlacementKey,
     data: impl Into<SegmentFile>,
-    replica_count: usize,
+    mut replica_count: usize,
 ) -> Result<Vec<ServerId>, StorageError> {
     let (segment, data) = (key.segment, data.into());
     let length = data.get_length();
@@ -68,19 +74,34 @@ pub async fn write_segment(
     // The servers whose upload has started and is not overdue.
     let mut awaited = BTreeMap::new();
     let (mut replicas, mut cause) = (Vec::new(), Failures::default());
+    let (start_time, mut end_time) = (Instant::now(), None);
     while replicas.len() < replica_count {
         while replicas.len() + awaited.len() < replica_count
             && let Some(member) =
                 take_candidate(&mut candidates, replicas.iter().chain(awaited.values()).copied())
             && let Some(stripe) = stripe_indexes.next()
         {
+            if replica_count > MIN_AWAITED_REPLICAS && health::is_slow(&member.address) {
+                replica_count -= 1;
+                candidates.push((member, false));
+                writer.stripes.get(stripe).inspect(|stripe| stripe.cancel());
+                continue;
+            }
             awaited.insert(member.id, member);
             uploads.push(async move { (member, writer.upload_replica(member, stripe).await) });
         }
         if !replicas.is_empty() && awaited.values().all(|member| member.is_down) {
             break;
         }
-        let Ok(upload) = tokio::time::timeout(hedge_delay, uploads.next()).await else {
+        if replicas.len() >= MIN_AWAITED_REPLICAS {
+            end_time.get_or_insert_with(|| Instant::now() + HEDGE_DELAY + start_time.elapsed() / 2);
+        }
+        let deadline = end_time.unwrap_or_else(|| Instant::now() + hedge_delay);
+        let Ok(upload) = timeout_at(deadline, uploads.next()).await else {
+            if end_time.is_some() {
+                awaited.values().for_each(|member| health::record_slow_upload(&member.address));
+                break;
+            }
             awaited.values().for_each(|member| health::record_write_failure(&member.address));
             awaited.clear();
             hedge_delay = stall_delay;

@@ -33,8 +33,6 @@ use crate::{MemoryReservation, Result};
 const MAX_CONCURRENT_RUNS: usize = 10;
 /// Below the root, runs stay without a segment only up to this many times `min_segment_pairs` in all.
 const MAX_MEMORY_INDEX_FACTOR: u64 = 8;
-/// Every client reads the records of a run without a segment, so this many bytes count as a pair.
-const RECORD_BYTES_PER_PAIR: usize = 64;
 
 /// A run whose files are stored, but which is not in the catalog yet.
 pub(super) struct BuiltRun {
@@ -60,11 +58,13 @@ pub(super) struct BuildTarget {
     pub task_weight: u64,
     /// Released when only the uploads of the segments remain.
     pub build_memory: Option<Arc<MemoryReservation>>,
+    /// Whether a later merge builds the segment, unless the records are too heavy for one.
+    pub defers_segment: bool,
 }
 
 impl BuildTarget {
     pub fn new(depth: u8, task_weight: u64) -> Self {
-        Self { depth, task_weight, build_memory: None }
+        Self { depth, task_weight, build_memory: None, defers_segment: false }
     }
 }
 
@@ -141,18 +141,18 @@ impl Indexer {
         &self,
         session: SessionId,
         (mut records, updated): (Vec<HashedRecord>, &UpdatedDates),
-        BuildTarget { depth, task_weight, build_memory }: BuildTarget,
+        BuildTarget { depth, task_weight, build_memory, defers_segment }: BuildTarget,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
         let max_weight = self.workers.get_max_build_weight();
-        let runs = self.workers.run_build(task_weight, self.is_throttled(), move || {
+        let runs = self.run_build(session, task_weight, move || {
             let upgrades = records.par_iter_mut().with_min_len(MIN_TASK_RECORDS);
             upgrades.for_each(|hashed| hashed.record = hashed.record.upgrade());
             let record_bytes: usize = records.iter().map(|hashed| hashed.record.0.len()).sum();
             let shards = split_into_shards(&records, depth, max_weight);
             let pair_count: u64 = shards.iter().map(|(shard, _)| shard.pair_count).sum();
             let size =
-                pair_count.max((records.len() + record_bytes / RECORD_BYTES_PER_PAIR) as u64);
+                policy::get_index_size(records.len() as u64, pair_count, record_bytes as u64);
             let runs = shards.iter().map(|(_, records)| records.to_vec());
             (Vec::from_iter(runs), Vec::from_iter(shards.iter().map(|(shard, _)| *shard)), size)
         });
@@ -160,7 +160,8 @@ impl Indexer {
         // What is too heavy for one build would not fit as indexes in memory either.
         let is_split =
             task_weight > max_weight || shards.iter().any(|weighed| weighed.shard.depth > depth);
-        let needs_segments = is_split || self.needs_segments(size, depth).await?;
+        let needs_segments =
+            is_split || (!defers_segment && self.needs_segments(size, depth).await?);
         let mut runs = Vec::from_iter(shards.into_iter().zip(runs));
         // In shard order, concurrent imports would all upload to the same servers at once.
         runs.shuffle(&mut rand::rng());
@@ -173,6 +174,17 @@ impl Indexer {
             .buffer_unordered(MAX_CONCURRENT_RUNS)
             .try_collect()
             .await
+    }
+
+    /// Runs `build` on the threads that suit the task of `session` and its `weight`.
+    async fn run_build<T: Send + 'static>(
+        &self,
+        session: SessionId,
+        weight: u64,
+        build: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let is_seal = self.cluster.read_state(|state| state.iter_seals().any(|id| id == session));
+        self.workers.run_build(weight, is_seal, self.is_throttled(), build).await
     }
 
     /// Whether new runs at `depth` with `pair_count` pairs in all get segments. A small segment
@@ -211,7 +223,7 @@ impl Indexer {
         let weight = policy::get_weight(document_count.into(), weighted_pair_count);
         let serialize = move || serialize_records(records, stamps, key_epoch, weighted_pair_count);
         let RunData { parts, content_table, sections, located, min_analyzer_version, mut objects } =
-            self.workers.run_build(weight, self.is_throttled(), serialize).await?;
+            self.run_build(session, weight, serialize).await?;
         let located = LocatedRecords(located);
         let records = Vec::from_iter(located.0.iter().map(|(record, _)| record.clone()));
         let record_bytes = records.iter().map(|hashed| hashed.record.0.len() as u64).sum();
@@ -329,8 +341,7 @@ impl Indexer {
         let options = self.config.get_build_options();
         let mut memory = self.workers.reserve_memory(weight).await?;
         let read_vocabulary = move || (Vocabulary::new(&keys, &records), keys, records);
-        let (vocabulary, keys, records) =
-            self.workers.run_build(weight, self.is_throttled(), read_vocabulary).await?;
+        let (vocabulary, keys, records) = self.run_build(session, weight, read_vocabulary).await?;
         let (vocabulary, set) = self.select_resident_set(session, shard, vocabulary).await?;
         let (servers, store) = (self.cluster.servers.clone(), self.snapshots.table_store.clone());
         let buffer_bytes = self.get_segment_buffer_bytes();
@@ -348,7 +359,7 @@ impl Indexer {
                 reason: format!("cannot read the temporary file of a segment's build: {error}"),
             })
         };
-        let file = self.workers.run_build(weight, self.is_throttled(), build).await??;
+        let file = self.run_build(session, weight, build).await??;
         super::workers::release_build_memory(&mut memory, buffer_bytes.min(file.get_length()));
         Ok(BuiltSegment { id, weight, file, _memory: memory })
     }

@@ -6,6 +6,7 @@
 mod build;
 mod collection;
 mod compact;
+mod deferred_segments;
 mod footprint;
 mod import;
 mod last_seal;
@@ -24,6 +25,8 @@ mod resident_setting;
 mod row_runs;
 mod run_data;
 mod scheduler;
+mod seal;
+mod seal_schedule;
 mod tasks;
 mod vocabulary;
 mod watchdog;
@@ -64,6 +67,7 @@ pub(crate) struct Indexer {
     resident_set: resident_setting::ResidentSetting,
     last_seal: last_seal::LastSeal,
     write_load: write_load::WriteLoad,
+    claim_delay: seal_schedule::ClaimDelay,
     pub watchdog: watchdog::Watchdog,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
     merge_permits: [Arc<Semaphore>; 2],
@@ -88,6 +92,7 @@ impl Indexer {
             resident_set: resident_setting::ResidentSetting::default(),
             last_seal: last_seal::LastSeal::default(),
             write_load: write_load::WriteLoad::default(),
+            claim_delay: seal_schedule::ClaimDelay::default(),
             hold_coverage: CoverageCache::default(),
             pack_sizes: PackSizeCache::default(),
             watchdog: watchdog::Watchdog::default(),
@@ -115,12 +120,9 @@ impl Indexer {
             return rewrites;
         }
         let max_weight = self.workers.get_max_build_weight();
-        let mut plans = policy::plan_merges(
-            &summaries,
-            self.count_servers(),
-            max_weight,
-            self.write_load.get_merge_ratios(),
-        );
+        let (mut plans, others) = self.plan_deferred_segments(catalog, &summaries);
+        let ratios = self.write_load.get_merge_ratios();
+        plans.extend(policy::plan_merges(&others, self.count_servers(), max_weight, ratios));
         let runs = summaries.iter().zip(&catalog.runs);
         let outdated = runs.filter(|(_, run)| self.has_outdated_residents(run));
         policy::add_routine_rewrites(&mut plans, outdated.map(|(run, _)| run));

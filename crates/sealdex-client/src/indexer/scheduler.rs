@@ -6,22 +6,18 @@ use std::time::Duration;
 use foldhash::HashMap;
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
-use sealdex_transport::runtimes::get_bulk_runtime;
+use sealdex_transport::runtimes::{get_bulk_runtime, get_large_runtime};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::row_runs::plan_row_merges;
+use super::seal_schedule::{SEAL_BYTES, SealSchedule};
 use super::workers::MAX_SMALL_WEIGHT;
 use super::{FAILURE_BACKOFF, Indexer, policy};
 use crate::cluster::POLL_INTERVAL;
 use crate::{Error, Result};
 
-/// The tail is sealed at this size, which is about 2,000 texts or 20,000 documents of labels.
-const SEAL_BYTES: usize = 16 << 20;
-/// With a small memory budget, it is sealed at a quarter of the size that the client admits.
-const BUDGET_BYTES_PER_SEAL_BYTE: usize = 32;
-/// The tail is sealed when its oldest update has this age.
-const SEAL_AGE: Duration = Duration::from_secs(10);
 /// During an import or an outage, a large merge waits until it has this many inputs.
 const MIN_INPUTS_WHILE_BUSY: usize = 48;
 /// The first purge starts after this long, or at once if the cluster's last one is overdue.
@@ -50,40 +46,15 @@ impl Indexer {
         let purge_interval = Duration::from_secs(self.config.purge_deadline_seconds) / 8;
         let mut next_purge = Instant::now() + purge_interval.min(FIRST_PURGE_DELAY);
         let mut has_purged = false;
-        let budget_bytes = self.cluster.memory.get_total_bytes();
-        let seal_bytes = SEAL_BYTES.min(budget_bytes / BUDGET_BYTES_PER_SEAL_BYTE) as u64;
-        // The index of the oldest update in the tail, and when it was first seen there.
-        let mut oldest = (None, Instant::now());
+        let mut seals = SealSchedule::new(self.get_seal_bytes(), purge_interval, Instant::now());
         loop {
             sleep(POLL_INTERVAL).await;
             let is_throttled = self.is_throttled();
             self.cluster.context.connections.get_upload_window().set_enabled(is_throttled);
             self.cluster.context.connections.get_download_window().set_enabled(is_throttled);
-            let (first_index, tail_bytes, is_sealing) = self.cluster.read_state(|state| {
-                (
-                    state.tail.front().map(|entry| entry.index),
-                    state.tail_bytes,
-                    state.has_task(&Task::Seal),
-                )
-            });
-            if oldest.0 != first_index {
-                oldest = (first_index, Instant::now());
-            }
-            let unsealed_time = first_index.map(|_| oldest.1.elapsed());
-            self.watchdog.set_unsealed_time(unsealed_time.unwrap_or_default());
             // The timers of a client that keeps restarting never expire.
             let is_purge_overdue = !has_purged && self.is_purge_overdue(purge_interval);
-            if tail_bytes >= SEAL_BYTES as u64 {
-                self.write_load.record_large_tail();
-            }
-            let is_due = is_purge_overdue
-                || tail_bytes >= seal_bytes
-                || oldest.1.elapsed() >= SEAL_AGE.min(purge_interval);
-            if first_index.is_some() && is_due && !is_sealing {
-                self.start_task("seal", &seal_permit, |indexer| async move {
-                    indexer.seal_tail().await
-                });
-            }
+            self.start_seal(&mut seals, &seal_permit, is_purge_overdue);
             if is_purge_overdue || Instant::now() >= next_purge {
                 has_purged = true;
                 next_purge = Instant::now() + purge_interval;
@@ -94,6 +65,28 @@ impl Indexer {
             self.start_rebuilds_and_merges(&mut rebuilds);
             self.start_scrubs(&mut scrub_permits);
         }
+    }
+
+    /// Starts the seal that `schedule` finds due. With `is_forced`, any update makes one due.
+    fn start_seal(
+        self: &Arc<Self>,
+        schedule: &mut SealSchedule,
+        permit: &Arc<Semaphore>,
+        is_forced: bool,
+    ) {
+        let now = Instant::now();
+        let (task, tail_bytes) = self
+            .cluster
+            .read_state(|state| (schedule.select_task(state, now, is_forced), state.tail_bytes));
+        self.watchdog.set_unsealed_time(schedule.get_unsealed_time(now));
+        if tail_bytes >= SEAL_BYTES {
+            self.write_load.record_large_tail();
+        }
+        let Some(task) = task else { return };
+        self.start_task_on(get_large_runtime(), "seal", permit, |indexer| async move {
+            indexer.claim_delay.wait_before_claim().await;
+            indexer.run_seal(task).await
+        });
     }
 
     /// Has each server check one replica that has failed a search. If all replicas of a segment have
@@ -168,6 +161,7 @@ impl Indexer {
         for plan in plans {
             let permits = self.get_merge_permits(plan.weight);
             self.start_task("merge", permits, |indexer| async move {
+                indexer.claim_delay.wait_before_claim().await;
                 let result = indexer.merge_runs(&plan).await;
                 if let Some(&run) = plan.inputs.last() {
                     indexer.watchdog.record_attempt("merge", run, &result);
@@ -184,9 +178,19 @@ impl Indexer {
         permits: &Arc<Semaphore>,
         create_task: impl FnOnce(Arc<Self>) -> F,
     ) {
+        self.start_task_on(get_bulk_runtime(), name, permits, create_task);
+    }
+
+    fn start_task_on<F: Future<Output = Result<bool>> + Send + 'static>(
+        self: &Arc<Self>,
+        runtime: &Handle,
+        name: &'static str,
+        permits: &Arc<Semaphore>,
+        create_task: impl FnOnce(Arc<Self>) -> F,
+    ) {
         let Ok(permit) = permits.clone().try_acquire_owned() else { return };
         let (task, started) = (create_task(self.clone()), Instant::now());
-        self.cluster.context.spawn_task_on(get_bulk_runtime(), async move {
+        self.cluster.context.spawn_task_on(runtime, async move {
             match task.await {
                 Ok(true) => tracing::info!(task = name, elapsed = ?started.elapsed(), "finished"),
                 Ok(false) => {}

@@ -1,4 +1,4 @@
-//! Seals, merges and rebuilds. Each returns `None` or `false` if another client has claimed it.
+//! Merges and rebuilds. Each returns `None` or `false` if another client has claimed it.
 
 use std::sync::Arc;
 
@@ -7,7 +7,6 @@ use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{RunId, SessionId};
 use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_transport::Lane;
 
 use super::build::{BuildTarget, LocatedRecords, count_weighted_pairs};
 use super::footprint::InputSize;
@@ -17,59 +16,11 @@ use super::publish::{PendingPublication, Replaced};
 use super::workers::MAX_SMALL_WEIGHT;
 use super::{Indexer, get_purge_point};
 use crate::Result;
-use crate::cluster::{
-    POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
-};
-use crate::jobs::record_sealed_writes;
+use crate::cluster::{SessionGuard, run_blocking, run_concurrently};
 use crate::packs::PackWriter;
-use crate::snapshot::{HashedRecord, LatestVersions, PurgePoint, RunView};
-use crate::snapshot::{
-    UpdatedDates, clear_refused_updates, list_rows, load_updates, record_refusals,
-};
+use crate::snapshot::{HashedRecord, PurgePoint, RunView, UpdatedDates};
 
 impl Indexer {
-    /// Builds runs from the updates that precede the seal's session.
-    pub async fn prepare_seal(&self) -> Result<Option<PendingPublication>> {
-        let Some(session) = self.cluster.log.claim_task(Task::Seal).await? else { return Ok(None) };
-        self.cluster.run_barrier().await?;
-        let entries = self.cluster.read_state(|state| {
-            Vec::from_iter(
-                state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
-            )
-        });
-        let mut known = self.snapshots.lock_cached_snapshot().await.tail.copy_updates(session.id.0);
-        let mut updates = load_updates(
-            &self.cluster,
-            &entries,
-            |entry| known.remove(&entry.index),
-            &Default::default(),
-            Lane::Bulk,
-        )
-        .await?;
-        drop(known);
-        clear_refused_updates(&LatestVersions::default(), &mut updates);
-        record_refusals(&self.cluster, &updates).await?;
-        record_sealed_writes(&self.cluster, session.id, &updates).await?;
-        let (hashes, records, updated, rows) = run_blocking(usize::MAX, move || {
-            let mut versions = LatestVersions::default();
-            updates.iter().for_each(|(index, update)| versions.apply_update(*index, update));
-            let mut versions = Vec::from_iter(versions.0);
-            versions.sort_unstable_by_key(|(hash, _)| *hash);
-            let hashes = versions.iter().map(|(hash, _)| *hash).collect();
-            let puts = versions
-                .into_iter()
-                .filter_map(|(hash, (_, record))| Some(HashedRecord { hash, record: record? }));
-            (hashes, puts.collect(), UpdatedDates::new(&updates), list_rows(&updates))
-        })
-        .await?;
-        let (row_runs, mut pending) = tokio::try_join!(
-            self.build_row_runs(session.id, rows, 0),
-            self.prepare_new_versions(session, hashes, (records, &updated), None),
-        )?;
-        pending.runs.extend(row_runs);
-        Ok(Some(pending))
-    }
-
     /// Builds runs from the ascending `records`, which replace the documents with `hashes`.
     /// Without a `target`, their weight determines it.
     pub(super) async fn prepare_new_versions(
@@ -95,6 +46,7 @@ impl Indexer {
             }
         };
         let purged = get_purge_point(&catalog);
+        drop(catalog);
         // Released contents are left to a merge, so that a seal is quick.
         let mut writer = PackWriter::new(&self.cluster, session.id);
         writer.pack_inline_contents(&mut records).await?;
@@ -117,6 +69,7 @@ impl Indexer {
         let inputs: Vec<_> =
             inputs.collect::<Option<_>>().ok_or(Rejection::SessionClosed(session.id))?;
         let purged = get_purge_point(&catalog);
+        drop(catalog);
         let shards = self.list_pass_shards(&inputs);
         let mut writer = PackWriter::new(&self.cluster, session.id);
         let output = (session.id, &mut writer);
@@ -155,26 +108,6 @@ impl Indexer {
         writer.pack_stored_contents(&self.cluster, &mut live).await?;
         let target = BuildTarget::new(plan.depth, plan.weight);
         Ok((inputs, self.build_runs(session, live, target, purged).await?))
-    }
-
-    pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {
-        let cluster = &self.cluster;
-        cluster.run_barrier().await?;
-        let index = cluster.get_index();
-        while cluster
-            .read_state(|state| state.tail.front().is_some_and(|entry| entry.index <= index))
-        {
-            if !retry_operation(|| self.seal_tail()).await? {
-                tokio::time::sleep(POLL_INTERVAL / 4).await;
-            }
-            cluster.run_barrier().await?;
-        }
-        Ok(())
-    }
-
-    pub(super) async fn seal_tail(&self) -> Result<bool> {
-        let seal = async { self.publish_if_claimed(self.prepare_seal().await?).await };
-        self.watch_task("seal", seal).await
     }
 
     pub async fn merge_runs(&self, plan: &MergePlan) -> Result<bool> {

@@ -23,6 +23,8 @@ const MAX_LARGE_UPLOADS: usize = 8;
 const BACKGROUND_BYTES_PER_THREAD: usize = 16 << 20;
 
 pub(super) struct BuildWorkers {
+    /// Updates wait for seals, so those share their threads with no merge, and have a higher priority.
+    seal_pool: ThreadPool,
     small_pool: ThreadPool,
     large_pool: ThreadPool,
     /// Replaces `large_pool` while the client answers searches. Even at a low priority, more build
@@ -65,21 +67,24 @@ impl BuildWorkers {
         let core_count = get_core_count();
         let max_thread_count =
             (budget.get_share_bytes(MemoryShare::Background) / BACKGROUND_BYTES_PER_THREAD).max(1);
-        let create_pool = |thread_count: usize| {
+        let create_pool = |thread_count: usize, priority| {
             ThreadPoolBuilder::new()
                 .num_threads(thread_count.min(max_thread_count))
                 .thread_name(|_| "segment-build".into())
-                .start_handler(|_| set_thread_priority(ThreadPriority::Bulk))
+                .start_handler(move |_| set_thread_priority(priority))
                 .panic_handler(|_| tracing::error!("a segment build panicked"))
                 .build()
                 .map_err(|error| Error::Unavailable {
                     reason: format!("failed to start build threads: {error}"),
                 })
         };
+        let small_thread_count = (core_count / 2).clamp(1, 4);
+        let throttled_thread_count = (core_count / 4).max(4).min((core_count * 3 / 4).max(1));
         Ok(Self {
-            small_pool: create_pool((core_count / 2).clamp(1, 4))?,
-            large_pool: create_pool(core_count)?,
-            throttled_pool: create_pool((core_count / 4).max(4).min((core_count * 3 / 4).max(1)))?,
+            seal_pool: create_pool(small_thread_count, ThreadPriority::Large)?,
+            small_pool: create_pool(small_thread_count, ThreadPriority::Bulk)?,
+            large_pool: create_pool(core_count, ThreadPriority::Bulk)?,
+            throttled_pool: create_pool(throttled_thread_count, ThreadPriority::Bulk)?,
             build_token: Arc::default(),
             uploads: Semaphore::new(MAX_LARGE_UPLOADS),
             memory: Semaphore::new(compute_total_build_weight(budget) as usize),
@@ -112,10 +117,12 @@ impl BuildWorkers {
     pub async fn run_build<T: Send + 'static>(
         &self,
         weight: u64,
+        is_seal: bool,
         is_throttled: bool,
         build: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
         let pool = match weight {
+            _ if is_seal => &self.seal_pool,
             ..=MAX_SMALL_WEIGHT => &self.small_pool,
             _ if is_throttled => &self.throttled_pool,
             _ => &self.large_pool,

@@ -19,8 +19,12 @@ impl WriteLoad {
         *self.0.lock() = Some(Instant::now());
     }
 
+    pub fn is_high(&self) -> bool {
+        self.0.lock().is_some_and(|time| time.elapsed() < LAZY_PERIOD)
+    }
+
     pub fn get_merge_ratios(&self) -> MergeRatios {
-        match self.0.lock().is_some_and(|time| time.elapsed() < LAZY_PERIOD) {
+        match self.is_high() {
             true => MergeRatios::LAZY,
             false => MergeRatios::EAGER,
         }

@@ -416,7 +416,7 @@ impl Client {
 
 fn name_task(task: &Task) -> &'static str {
     match task {
-        Task::Seal => "seal",
+        Task::Seal | Task::HedgeSeal(_) => "seal",
         Task::Merge(_) => "merge",
         Task::Rebuild(_) => "rebuild",
         Task::Import | Task::PublishImport => "import",

@@ -64,6 +64,7 @@ mod scan_limits;
 mod scatter;
 mod searches;
 mod slow_rounds;
+mod slow_seals;
 mod snapshot_lock;
 mod spellings;
 mod stored_holds;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use sealdex_protocol::command::{Rejection, Task};
 
 use super::*;
 
@@ -14,7 +15,11 @@ enum Step {
     Import(Vec<Document>),
     /// Prepares a seal, or publishes the prepared one. The steps between race with it.
     Seal,
-    /// The same for a merge to this depth.
+    /// Prepares a further seal beside the prepared ones.
+    Hedge,
+    /// Publishes all prepared seals, starting with the one at this index. Only that one may apply.
+    RaceSeals(usize),
+    /// Like `Seal`, for a merge to this depth.
     Merge(u8),
     Compact,
     RestartClient,
@@ -50,6 +55,15 @@ fn generate_step() -> impl Strategy<Value = Step> {
         2 => Just(Step::Compact),
         3 => Just(Step::RestartClient),
         1 => Just(Step::RestartServers),
+    ]
+}
+
+fn generate_hedging_step() -> impl Strategy<Value = Step> {
+    let is_concurrent = |step: &Step| matches!(step, Step::Batch(_) | Step::Merge(_));
+    prop_oneof![
+        5 => generate_step().prop_filter("waits for a seal", is_concurrent),
+        3 => Just(Step::Hedge),
+        1 => (0..4_usize).prop_map(Step::RaceSeals),
     ]
 }
 
@@ -98,6 +112,7 @@ async fn run_steps(steps: Vec<(Step, SearchRequest, String)>) {
     let mut reader = connect_client(&servers).await;
     let indexer = &writer.0.indexer;
     let (mut model, mut seal, mut merge) = (Model::new(), None, None);
+    let mut racing_seals = Vec::new();
     for (step, search, id) in steps {
         // These steps would wait for a prepared task, or outlast its session.
         if matches!(step, Step::Import(_) | Step::Compact | Step::RestartServers) {
@@ -122,6 +137,23 @@ async fn run_steps(steps: Vec<(Step, SearchRequest, String)>) {
             }
             Step::Seal if seal.is_none() => seal = indexer.prepare_seal().await.unwrap(),
             Step::Seal => assert!(indexer.publish_if_claimed(seal.take()).await.unwrap()),
+            Step::Hedge => {
+                let latest = writer.0.cluster.read_state(|state| state.iter_seals().last());
+                let task = latest.map_or(Task::Seal, Task::HedgeSeal);
+                let session = indexer.claim_seal(task.clone()).await.unwrap().unwrap();
+                assert!(reader.0.indexer.claim_seal(task).await.unwrap().is_none());
+                racing_seals.push(indexer.build_seal(session).await.unwrap());
+            }
+            Step::RaceSeals(_) if racing_seals.is_empty() => {}
+            Step::RaceSeals(index) => {
+                let winner = racing_seals.remove(index % racing_seals.len());
+                assert!(indexer.publish_if_claimed(Some(winner)).await.unwrap());
+                for loser in racing_seals.drain(..) {
+                    let expected = Error::from(Rejection::SessionClosed(loser.session.id));
+                    let error = indexer.publish_if_claimed(Some(loser)).await.unwrap_err();
+                    assert_eq!(error.to_string(), expected.to_string());
+                }
+            }
             Step::Merge(depth) if merge.is_none() => {
                 merge =
                     indexer.prepare_merge(&plan_full_merge(&writer, depth).await).await.unwrap();
@@ -158,6 +190,11 @@ proptest! {
 
     #[test]
     fn operation_sequences_equal_the_model(steps in vec((generate_step(), generate_search(), "[A-P]"), 20..60)) {
+        tokio::runtime::Runtime::new().unwrap().block_on(run_steps(steps));
+    }
+
+    #[test]
+    fn hedged_seals_equal_the_model(steps in vec((generate_hedging_step(), generate_search(), "[A-P]"), 15..25)) {
         tokio::runtime::Runtime::new().unwrap().block_on(run_steps(steps));
     }
 }

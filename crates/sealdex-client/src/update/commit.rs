@@ -21,7 +21,7 @@ use crate::snapshot::{LoggedOperation, LoggedRule, LoggedUpdate, Resolution};
 use crate::{Attempt, Client, Result};
 
 /// A client with a small memory budget takes the tail for full earlier than the log does.
-const BUDGET_BYTES_PER_TAIL_BYTE: usize = 8;
+pub(crate) const BUDGET_BYTES_PER_TAIL_BYTE: usize = 8;
 /// Compressing a byte takes as long as copying this many.
 const COMPRESSION_COST: usize = 8;
 /// After this long the writer leaves the lookup of earlier versions to the readers.

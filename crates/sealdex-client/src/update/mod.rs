@@ -18,6 +18,7 @@ mod uploader;
 mod versions;
 
 pub use by_query::{MatchChange, QueryUpdate};
+pub(crate) use commit::BUDGET_BYTES_PER_TAIL_BYTE;
 pub use condition::{Condition, VersionSet};
 pub(crate) use contention::ContendedDocuments;
 pub use labels::LabelChange;

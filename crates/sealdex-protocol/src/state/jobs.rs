@@ -261,12 +261,18 @@ impl ClusterState {
     ) -> Result<(), Rejection> {
         self.check_session(writes.seal)?;
         self.commit_objects(uploads, &[&writes.writes])?;
+        let other_seals = Vec::from_iter(self.iter_seals().filter(|&seal| seal != writes.seal));
         let (recorded, sealed_index) =
             (&mut self.added.jobs.sealed_writes, self.catalog.sealed_index);
-        while let Some(failed) = recorded.pop_back_if(|earlier| earlier.seal.0 > sealed_index) {
-            self.objects.release_references(&failed.writes.objects, removed);
+        let mut unpublished = vec![Arc::new(writes.clone())];
+        while let Some(earlier) = recorded.pop_back_if(|earlier| earlier.seal.0 > sealed_index) {
+            match other_seals.contains(&earlier.seal) {
+                true => unpublished.push(earlier),
+                false => self.objects.release_references(&earlier.writes.objects, removed),
+            }
         }
-        recorded.push_back(Arc::new(writes.clone()));
+        unpublished.sort_by_key(|sealed| sealed.seal);
+        recorded.extend(unpublished);
         let mut document_count: u64 = recorded.iter().map(|sealed| sealed.document_count).sum();
         while (recorded.len() > MAX_RECORDED_SEALS || document_count > MAX_RECORDED_WRITES)
             && let Some(dropped) = recorded.pop_front()
@@ -371,6 +377,23 @@ mod tests {
         assert_eq!(state.apply(&Command::CloseSession(scan)), Err(Rejection::Conflict));
         state.apply(&Command::Job(JobCommand::Cancel(job))).unwrap();
         assert!(state.is_session_closed(scan));
+    }
+
+    #[test]
+    fn writes_of_a_seal_are_kept_while_it_races_with_its_hedge() {
+        let mut state = ClusterState::default();
+        let job = create_interrupted_job(&mut state);
+        state.apply(&Command::OpenSession(Task::Seal)).unwrap();
+        let first = SessionId(state.index);
+        state.apply(&Command::OpenSession(Task::HedgeSeal(first))).unwrap();
+        let hedge = SessionId(state.index);
+        for seal in [first, hedge, first] {
+            let writes = SealedWrites { seal, document_count: 1, writes: Envelope::default() };
+            let record = JobCommand::RecordWrites { writes, uploads: Vec::new() };
+            state.apply(&Command::Job(record)).unwrap();
+        }
+        let recorded = state.added.jobs.list_sealed_writes(job).unwrap();
+        assert_eq!(Vec::from_iter(recorded.iter().map(|writes| writes.seal)), [first, hedge]);
     }
 
     #[test]

@@ -44,6 +44,12 @@ impl ClusterState {
                     self.tail_bytes -= entry.record_bytes;
                     self.objects.release_references(&entry.records.objects, removed);
                 }
+                // Each of the others covers some of the same updates, and would apply them again.
+                for seal in
+                    Vec::from_iter(self.iter_seals().filter(|&id| id != publication.session))
+                {
+                    self.close_session(seal, removed).expect("an open seal can be closed");
+                }
             }
             Task::Import | Task::PublishImport => {
                 catalog.import_version = publication.version;

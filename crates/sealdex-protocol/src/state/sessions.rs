@@ -25,6 +25,11 @@ impl ClusterState {
         self.sessions.values().any(|session| session.task == *task)
     }
 
+    /// Iterates over the open seals, oldest first.
+    pub fn iter_seals(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.iter().filter(|(_, open)| open.task == Task::Seal).map(|(&id, _)| id)
+    }
+
     /// Returns the space that a new file of `session` must leave.
     pub fn get_disk_reserve(&self, session: SessionId) -> DiskReserve {
         match self.sessions.get(&session).map(|session| &session.task) {
@@ -70,9 +75,13 @@ impl ClusterState {
                 return Err(Rejection::TaskClaimed);
             }
         }
+        let (task, hedged) = match task {
+            Task::HedgeSeal(seal) => (&Task::Seal, Some(*seal)),
+            _ => (task, None),
+        };
         let mut pinned_objects = BTreeSet::new();
         match task {
-            Task::Seal if self.has_task(task) => return Err(Rejection::TaskClaimed),
+            Task::Seal if self.iter_seals().last() != hedged => return Err(Rejection::TaskClaimed),
             Task::Repack(interval) => self.check_repack_claim(interval)?,
             Task::Seal => self.min_read_index = index,
             Task::Scan => {

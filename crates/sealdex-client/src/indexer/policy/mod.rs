@@ -23,6 +23,8 @@ const MAX_MERGE_WEIGHT: u64 = 128_000_000;
 const SPLIT_BITS: u8 = 3;
 /// From this weight a merge delays searches, so routine ones run one at a time in the cluster.
 const MIN_PACED_WEIGHT: u64 = 16_000_000;
+/// Every client reads the records of a run without a segment, so this many bytes count as a pair.
+const RECORD_BYTES_PER_PAIR: u64 = 64;
 
 /// A run merges with the smaller runs of its shard once it is at most this many times their sum.
 #[derive(Clone, Copy)]
@@ -88,6 +90,11 @@ impl MergePlan {
 /// Returns a measure of the size of a segment.
 pub(crate) fn get_weight(document_count: u64, pair_count: u64) -> u64 {
     pair_count + 16 * document_count
+}
+
+/// Returns the size that decides whether records get a segment, in keyword-document pairs.
+pub(crate) fn get_index_size(document_count: u64, pair_count: u64, record_bytes: u64) -> u64 {
+    pair_count.max(document_count + record_bytes / RECORD_BYTES_PER_PAIR)
 }
 
 /// Returns the depth at which segments fit in memory and every replica group has some.

@@ -1,0 +1,144 @@
+//! Seals the tail. Updates are refused once it is full, so a seal depends on no single process.
+//!
+//! - A large seal writes only objects, which need no particular server, and
+//!   [defers its segment](super::deferred_segments).
+//! - It shares neither threads nor a queue with merges.
+//! - If it is [overdue](super::seal_schedule), another client seals the same updates beside it.
+
+use sealdex_protocol::command::{Rejection, Task};
+use sealdex_protocol::version::Version;
+use sealdex_replica::Maintenance;
+use sealdex_transport::Lane;
+use tokio::time::sleep;
+
+use super::Indexer;
+use super::build::{BuildTarget, count_weighted_pairs};
+use super::policy::get_weight;
+use super::publish::PendingPublication;
+use super::seal_schedule::SEAL_BYTES;
+use crate::Result;
+use crate::cluster::{POLL_INTERVAL, SessionGuard, retry_operation, run_blocking};
+use crate::jobs::record_sealed_writes;
+use crate::snapshot::{
+    HashedRecord, LatestVersions, UpdatedDates, clear_refused_updates, list_rows, load_updates,
+    record_refusals,
+};
+
+/// With a small memory budget, the tail is sealed at a quarter of the size that the client admits.
+const BUDGET_BYTES_PER_SEAL_BYTE: usize = 32;
+
+impl Indexer {
+    /// Returns the size of the tail at which a seal is due.
+    pub(super) fn get_seal_bytes(&self) -> u64 {
+        SEAL_BYTES.min((self.cluster.memory.get_total_bytes() / BUDGET_BYTES_PER_SEAL_BYTE) as u64)
+    }
+
+    pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {
+        let cluster = &self.cluster;
+        cluster.run_barrier().await?;
+        let index = cluster.get_index();
+        while cluster
+            .read_state(|state| state.tail.front().is_some_and(|entry| entry.index <= index))
+        {
+            if !retry_operation(|| self.run_seal(Task::Seal)).await? {
+                sleep(POLL_INTERVAL / 4).await;
+            }
+            cluster.run_barrier().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if another client has claimed the seal's `task`, or has sealed instead.
+    pub(super) async fn run_seal(&self, task: Task) -> Result<bool> {
+        let Some(session) = self.claim_seal(task).await? else { return Ok(false) };
+        let (cluster, id) = (&self.cluster, session.id);
+        self.claim_delay.reset();
+        let sealed_index = cluster.read_state(|state| state.catalog.sealed_index);
+        let is_closed =
+            || cluster.read_state(|state| self.claim_delay.observe_seal(state, id, sealed_index));
+        let wait_for_closing = async {
+            while !is_closed() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let seal = async { self.publish_runs(self.build_seal(session).await?).await };
+        let result = tokio::select! {
+            result = self.watch_task("seal", seal) => result,
+            () = wait_for_closing => Err(Rejection::SessionClosed(id).into()),
+        };
+        // The publication of another seal may also be why a read has failed.
+        match cluster.read_state(|state| state.catalog.sealed_index) {
+            index if result.is_ok() || index == id.0 => Ok(true),
+            index if index > sealed_index => Ok(false),
+            _ => result.map(|()| true),
+        }
+    }
+
+    /// Opens the session of [`Task::Seal`] or [`Task::HedgeSeal`], unless another client is first.
+    pub async fn claim_seal(&self, mut task: Task) -> Result<Option<SessionGuard>> {
+        // An earlier release allows one seal at a time, so the hedge replaces the overdue one.
+        if let Task::HedgeSeal(overdue) = task
+            && !self.cluster.has_version(Version::V11)
+        {
+            if self.cluster.propose_command(Maintenance::CloseSession(overdue)).await?.is_err() {
+                return Ok(None);
+            }
+            task = Task::Seal;
+        }
+        Ok(self.cluster.log.claim_task(task).await?)
+    }
+
+    #[cfg(test)]
+    pub async fn prepare_seal(&self) -> Result<Option<PendingPublication>> {
+        let Some(session) = self.claim_seal(Task::Seal).await? else { return Ok(None) };
+        self.build_seal(session).await.map(Some)
+    }
+
+    /// Builds runs from the updates that precede `session`.
+    pub async fn build_seal(&self, session: SessionGuard) -> Result<PendingPublication> {
+        self.cluster.run_barrier().await?;
+        let entries = self.cluster.read_state(|state| {
+            Vec::from_iter(
+                state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
+            )
+        });
+        let defers_segment =
+            self.can_defer_segment(entries.iter().map(|entry| entry.record_bytes).sum());
+        let mut known = self.snapshots.lock_cached_snapshot().await.tail.copy_updates(session.id.0);
+        let mut updates = load_updates(
+            &self.cluster,
+            &entries,
+            |entry| known.remove(&entry.index),
+            &Default::default(),
+            Lane::Large,
+        )
+        .await?;
+        drop(known);
+        clear_refused_updates(&LatestVersions::default(), &mut updates);
+        record_refusals(&self.cluster, &updates).await?;
+        record_sealed_writes(&self.cluster, session.id, &updates).await?;
+        let (hashes, records, target, updated, rows) = run_blocking(usize::MAX, move || {
+            let mut versions = LatestVersions::default();
+            updates.iter().for_each(|(index, update)| versions.apply_update(*index, update));
+            let mut versions = Vec::from_iter(versions.0);
+            versions.sort_unstable_by_key(|(hash, _)| *hash);
+            let hashes = versions.iter().map(|(hash, _)| *hash).collect();
+            let puts = versions
+                .into_iter()
+                .filter_map(|(hash, (_, record))| Some(HashedRecord { hash, record: record? }));
+            let records = Vec::from_iter(puts);
+            let target = defers_segment.then(|| {
+                let weight = get_weight(records.len() as u64, count_weighted_pairs(&records));
+                BuildTarget { defers_segment, ..BuildTarget::new(0, weight) }
+            });
+            (hashes, records, target, UpdatedDates::new(&updates), list_rows(&updates))
+        })
+        .await?;
+        let (row_runs, mut pending) = tokio::try_join!(
+            self.build_row_runs(session.id, rows, 0),
+            self.prepare_new_versions(session, hashes, (records, &updated), target),
+        )?;
+        pending.runs.extend(row_runs);
+        Ok(pending)
+    }
+}
