@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import check_behavior, write_file
+from harness import check_behavior, known_bug, write_file
 from test_replaced_members import add_archive
 
 HEAD = "From a Tue Mar  4 10:00:00 2031\nFrom: a@a.example\nTo: b@a.example\nSubject: Note\n\n"
@@ -56,6 +56,22 @@ def test_standby_walls_only_the_messages_that_the_backup_lacks(start_cluster, di
     assert sorted(standby.get_labels(*standby.search_ids("erased"))) == ["matter:1", "team:hr"]
 
 
+@known_bug("later-wall-misses-kept-member")
+def test_message_that_a_standby_keeps_is_behind_a_later_wall(start_cluster, directory):
+    primary, path = start_cluster(1), directory / "drive/a.mbox"
+    add_mailbox(primary, path, "rebate", "erased")
+    primary.run_cli("backup", directory / "0.backup")
+    primary.run_cli("label", path, "--add=team:hr")
+    add_mailbox(primary, path, "rebate")
+    primary.run_cli("backup", directory / "1.backup")
+    standby = start_standby(start_cluster, primary)
+    for name in ["0.backup", "1.backup"]:
+        standby.run_cli("restore", directory / name)
+    api_key = standby.create_api_key("walled", "--scope=read", "--deny=team:hr")
+    assert standby.search_ids("erased") and not standby.search_ids("rebate", api_key=api_key)
+    check_behavior(not standby.search_ids("erased", api_key=api_key), "the message is readable")
+
+
 @pytest.mark.parametrize("query", ["matter:1", "rebate"])
 def test_standby_restores_a_held_mailbox_that_has_grown(start_cluster, directory, query):
     primary, path = start_cluster(1), directory / "drive/a.mbox"
@@ -103,6 +119,22 @@ def test_replacement_that_adds_a_held_label_and_drops_a_message_changes_nothing(
     assert cluster.get_labels("a.mbox") == ["matter:1"]
     assert not cluster.search_ids("matter:2 OR tea")
     assert upload_mailbox(["matter:1", "matter:2"], "rebate", "lunch", "tea") == 200
+
+
+@known_bug("further-member-hides-partial-import")
+def test_partial_import_serves_no_bytes_with_a_walled_member(start_cluster, directory):
+    cluster, path = start_cluster(1), directory / "drive/a.zip"
+    api_key = cluster.create_api_key("walled", "--scope=read", "--deny=team:hr")
+    add_archive(cluster, path, {"1.txt": "rebate", "2.txt": "salary"}, "--keyword=matter:1")
+    (member_id,) = cluster.search_ids("salary")
+    cluster.run_cli("label", member_id, "--add=team:hr")
+    lines = cluster.run_cli("export").splitlines()
+    add_archive(cluster, path, {"1.txt": "rebate", "3.txt": "lunch"}, "--sync")
+    body = "\n".join(line for line in lines if json.loads(line)["id"] != member_id)
+    cluster.request_json("POST", "/v1/import", body.encode())
+    options = {"params": {"id": str(path)}, "api_key": api_key}
+    response = cluster.send_request("GET", "/v1/documents/-/content", **options)
+    check_behavior(b"salary" not in response.content, response.status_code)
 
 
 def test_import_serves_no_bytes_with_a_deleted_member(start_cluster, directory):

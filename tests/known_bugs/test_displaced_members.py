@@ -3,8 +3,8 @@
 from email.message import EmailMessage
 
 import pytest
-from harness import check_behavior, known_bug, write_file
-from test_replaced_members import add_archive, build_mailbox
+from harness import check_behavior, write_file
+from test_replaced_members import add_archive, build_archive, build_mailbox
 
 
 def test_edit_of_a_renumbered_and_deleted_member_is_not_stored(cluster, directory, walled_key):
@@ -39,12 +39,9 @@ def test_grown_mailbox_does_not_return_a_removed_folder_label(cluster, directory
     check_behavior(not visible_ids, visible_ids)
 
 
-@pytest.mark.parametrize(
-    "is_expanded",
-    [True, pytest.param(False, marks=known_bug("deleted-duplicate-takes-stored-attachment"))],
-)
+@pytest.mark.parametrize("is_expanded, name", [(True, "2.eml"), (False, "2.eml"), (False, "1.eml")])
 def test_renamed_message_keeps_its_attachment_after_a_duplicate_is_deleted(
-    cluster, directory, is_expanded
+    cluster, directory, is_expanded, name
 ):
     message = EmailMessage()
     message["From"], message["To"], message["Subject"] = "a@a.example", "b@b.example", "Note"
@@ -57,8 +54,22 @@ def test_renamed_message_keeps_its_attachment_after_a_duplicate_is_deleted(
     add_archive(cluster, duplicate_path, {"1.eml": content, "a.txt": "tea"}, "--expand-attachments")
     cluster.run_cli("delete", duplicate_path)
     assert len(cluster.search_ids("rebate")) == 1
-    add_archive(
-        cluster, path, {"2.eml": content, "a.txt": "lunch"}, "--sync", "--expand-attachments"
-    )
+    add_archive(cluster, path, {name: content, "a.txt": "lunch"}, "--sync", "--expand-attachments")
     assert cluster.search_ids("cover")
     check_behavior(cluster.search_ids("rebate"), "the attachment is deleted")
+    response = cluster.send_request("GET", "/v1/documents/-/content", params={"id": str(path)})
+    assert response.status_code == 200
+
+
+@pytest.mark.parametrize("name", ["march/a.mbox", "april/a.mbox"])
+def test_refiled_message_keeps_a_folder_label_that_a_user_gave(cluster, name):
+    def upload_mailbox(name, folder):
+        mailbox = build_mailbox("rebate", "lunch", folder=folder)
+        cluster.upload_file("a.zip", build_archive({name: mailbox}))
+
+    upload_mailbox("march/a.mbox", "Inbox")
+    cluster.run_cli("label", *cluster.search_ids("rebate"), "--add=folder:exhibits")
+    for folder in ["Archive", "Trash"]:
+        upload_mailbox(name, folder)
+        labels = cluster.get_labels(*cluster.search_ids("rebate"))
+        assert sorted(labels) == sorted(["folder:exhibits", f"folder:{folder.lower()}"])

@@ -10,7 +10,7 @@ import time
 from urllib.parse import urlsplit
 
 import pytest
-from harness import MIB, check_behavior, encode_lines, known_bug, wait_until, write_file
+from harness import MIB, check_behavior, encode_lines, wait_until, write_file
 from proxies import ServerRelays, start_http_proxy
 
 
@@ -206,7 +206,6 @@ def test_import_reports_a_container_until_it_has_all_members(cluster, is_atomic)
     assert reply == {"imported": 2}
 
 
-@known_bug("early-delete-leaves-members")
 def test_delete_of_an_absent_container_during_an_import_takes_its_members(cluster):
     _, first, _ = export_mailbox(cluster)
     # The first request stands for the parts that the second, which stays open, has published.
@@ -217,7 +216,23 @@ def test_delete_of_an_absent_container_during_an_import_takes_its_members(cluste
         connection.request("POST", "/v1/import", b"{", headers)
         assert wait_until(lambda: "running" in cluster.run_cli("job", "list"))
         status = cluster.get_status_code("DELETE", "/v1/documents/a.mbox")
-        check_behavior(status == 503 or not cluster.search_ids("lease"), "the member is stored")
+        check_behavior(status == 200 and not cluster.search_ids("lease"), "the member is stored")
+
+
+def test_delete_of_an_absent_container_obeys_the_walls_and_holds_of_its_members(
+    cluster, walled_key
+):
+    _, first, second = export_mailbox(cluster)
+    # These are what a failed import leaves: one in a run, and one in the log.
+    cluster.request_json("POST", "/v1/import", encode_lines([first, second]))
+    cluster.run_cli("label", second["id"], "--add=client:acme")
+    assert cluster.get_status_code("DELETE", "/v1/documents/a.mbox", api_key=walled_key) == 403
+    cluster.run_cli("hold", "create", "suit", "one OR two")
+    assert cluster.get_status_code("DELETE", "/v1/documents/a.mbox") == 409
+    assert len(cluster.search_ids("lease")) == 2
+    cluster.run_cli("hold", "release", "suit")
+    cluster.run_cli("delete", "a.mbox")
+    assert not cluster.search_ids("lease") and not cluster.run_cli("export").strip()
 
 
 def test_exported_message_file_without_its_analysis_is_refused(cluster, directory):

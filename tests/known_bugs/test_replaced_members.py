@@ -4,7 +4,7 @@ import io
 import zipfile
 
 import pytest
-from harness import check_behavior, known_bug, write_file
+from harness import check_behavior, write_file
 
 
 def build_archive(entries):
@@ -50,17 +50,8 @@ def test_renumbered_member_does_not_regain_a_removed_label(cluster, directory):
     check_behavior(not visible_ids, visible_ids)
 
 
-@pytest.mark.parametrize(
-    "name, host",
-    [
-        ("april/a.mbox", "b.example"),
-        pytest.param(
-            "march/a.mbox",
-            "c.example",
-            marks=known_bug("deleted-message-returns-under-another-key"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("name", ["march/a.mbox", "april/a.mbox"])
+@pytest.mark.parametrize("host", ["b.example", "c.example"])
 def test_deleted_message_stays_deleted_under_another_key(cluster, name, host):
     cluster.upload_file("a.zip", build_archive({"march/a.mbox": build_mailbox("rebate", "lunch")}))
     cluster.run_cli("delete", *cluster.search_ids("rebate"))

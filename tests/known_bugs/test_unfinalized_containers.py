@@ -36,6 +36,7 @@ def test_grown_mailbox_with_a_held_message_does_not_serve_a_deleted_one(start_cl
     assert not is_deleted_message_served(standby, mailbox)
 
     cluster.run_cli("upgrade", "finalize")
+    assert not is_deleted_message_served(cluster, mailbox)
     # The previous release reads formats 1 to 5, and would drop the mark of withheld bytes.
     cluster.run_cli("backup", directory / "after.backup")
     headers = [(directory / f"{name}.backup").read_bytes()[:9] for name in ["before", "after"]]

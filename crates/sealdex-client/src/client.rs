@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use sealdex_protocol::zone::Zone;
 use sealdex_replica::Recovery;
@@ -54,6 +55,8 @@ pub(crate) struct Components {
     pub marks: Arc<MarkCache>,
     pub change_queues: ChangeQueues,
     pub guard_counter: GuardCounter,
+    /// See [`Client::has_withheld_all_contents`].
+    pub has_ended_withholding_pass: AtomicBool,
     pub contended_documents: ContendedDocuments,
     pub tail_reserve: TailReserve,
     pub indexer: Arc<Indexer>,
@@ -150,6 +153,7 @@ impl Client {
             searcher: Searcher::start(snapshots.clone()),
             holds: HoldCache::default(),
             wall_labels: Default::default(),
+            has_ended_withholding_pass: AtomicBool::new(false),
             marks: Arc::default(),
             change_queues: ChangeQueues::default(),
             guard_counter: GuardCounter::default(),

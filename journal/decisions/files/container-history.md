@@ -23,5 +23,5 @@ document is absent. That revives nothing, because the document exists otherwise.
 
 - A container's label change during an import is ordered after it, although it did not see the imported version. A label that grants access thus reaches that version.
 - A restore over stored containers rewrites the details of each member line, and reads each container once more in each part. Neither was timed.
-- A kept member gets only the labels that are protected when its container gains them. A wall that is set later misses it.
+- A kept member gets only the labels that are protected when its container gains them. A wall that is set later [misses it](../../bugs/open/later-wall-misses-kept-member.md).
 - A held container has up to 9 KB of predecessors, which confirm a guess of an earlier version to the holder of the master key.

@@ -12,7 +12,7 @@
 //! An import or a restore stores a container and its members in any order. While its job is open,
 //! 503 with the job's ID is the reply to a change or a deletion of a container that lacks members,
 //! and to the deletion of a member without its container. A restore from a store refuses those for
-//! every container.
+//! every container. See also [`orphans`](super::orphans).
 
 use std::sync::Arc;
 

@@ -122,7 +122,9 @@ impl Client {
             (new.get_id(), new.get_relation().and_then(|relation| relation.pending));
         let has_members = old.is_some_and(|old| old.get_role().keeps_members());
         let origin = pending.as_ref().and_then(|pending| pending.moved_from.clone());
-        let own_id = (has_members || old.is_some() && pending.is_some()).then_some(&*id);
+        let may_have_members =
+            pending.as_ref().is_some_and(|own| old.is_some() || own.deletes_members);
+        let own_id = (has_members || may_have_members).then_some(&*id);
         let container_ids = Vec::from_iter(own_id.into_iter().chain(origin.as_deref()));
         if pending.is_some() && !container_ids.is_empty() {
             request.add_changed_id(id.clone());

@@ -3,6 +3,7 @@
 //! are *withheld*: only backups have them. See also [`ContentAccess::Withheld`](crate::ContentAccess).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sealdex_protocol::version::Version;
@@ -41,8 +42,9 @@ impl Client {
     }
 
     /// Whether each container with a deleted member has lost its bytes, or has them marked as withheld.
-    pub(super) fn has_withheld_all_contents(&self) -> bool {
-        self.can_withhold_content()
+    pub(crate) fn has_withheld_all_contents(&self) -> bool {
+        self.0.has_ended_withholding_pass.load(Relaxed)
+            || self.get_setting_version(PASS_SETTING) > 0
     }
 
     /// Returns why the bytes of `container` must outlive the deletion of its members `deleted_ids`, as
@@ -150,6 +152,7 @@ impl Client {
         self.synchronize().await?;
         let has_containers = self.0.holds.load_table(&self.0.cluster)?.requires_guards();
         if !has_containers || self.get_setting_version(PASS_SETTING) > 0 {
+            self.0.has_ended_withholding_pass.store(true, Relaxed);
             return Ok(true);
         }
         let ids = match remaining_ids {

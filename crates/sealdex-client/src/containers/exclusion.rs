@@ -18,7 +18,7 @@ use super::request::ContainerRequest;
 use crate::cluster::POLL_INTERVAL;
 use crate::holds::HoldTable;
 use crate::record::Record;
-use crate::record::relation::{HAS_PENDING_CHANGE, MEMBER_SEPARATOR};
+use crate::record::relation::{HAS_PENDING_CHANGE, MEMBER_SEPARATOR, iter_container_ids};
 use crate::snapshot::LoggedOperation;
 use crate::{Attempt, Client, Error, Operation, Restriction, Result};
 
@@ -150,9 +150,8 @@ impl Client {
         let hash_id = |id: &str| self.0.cluster.keys.hash_document_id(id.as_bytes());
         let stored = self.measure_records(deleted_ids).await?;
         let absent_ids = deleted_ids.iter().filter(|id| !stored.contains_key(&hash_id(id)));
-        let container_ids = BTreeSet::from_iter(
-            absent_ids.flat_map(|id| id.match_indices(MEMBER_SEPARATOR).map(|(end, _)| &id[..end])),
-        );
+        let container_ids =
+            BTreeSet::from_iter(absent_ids.flat_map(|id| iter_container_ids(id.as_bytes())));
         if let Some((id, job)) = container_ids.first().zip(self.find_other_import(own_job)) {
             return Err(build_reserved_error(id, job));
         }

@@ -8,9 +8,8 @@ use sealdex_scheme::keys::DocumentHash;
 
 use super::copying::CopyContext;
 use super::queries::select_members;
-use super::replacement::create_deletion;
 use crate::record::Record;
-use crate::record::relation::{IS_CONTAINER, IS_DELETED, IS_MEMBER, Relation, Role};
+use crate::record::relation::{IS_CONTAINER, IS_DELETED, IS_MEMBER};
 use crate::snapshot::LoggedOperation;
 use crate::update::Records;
 use crate::{Client, Result};
@@ -90,11 +89,8 @@ impl Client {
     pub(crate) async fn delete_orphaned_members(&self, ids: Vec<String>) -> Result<()> {
         for id in ids {
             let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
-            let pending = Some(create_deletion(true));
-            let relation =
-                Relation { role: Role::DeletedContainer, pending, ..Relation::default() };
             let deletion =
-                LoggedOperation::new(hash, Some(Record::encode_deleted(id.clone(), relation)));
+                LoggedOperation::new(hash, Some(Record::encode_orphan_deletion(id.clone())));
             let decide = move |records: &Records, _: &_| {
                 Ok(Vec::from_iter(records.is_empty().then(|| deletion.clone())))
             };

@@ -27,6 +27,7 @@ mod marks;
 mod matching;
 mod member_checks;
 mod moves;
+mod orphans;
 mod ownership;
 mod plan;
 mod queries;

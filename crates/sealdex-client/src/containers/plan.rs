@@ -67,6 +67,8 @@ pub(super) struct MemberLabels {
     pub removed: Vec<String>,
     /// Those that the stored member has.
     pub kept: Vec<String>,
+    /// Those of `added` that a request has given as folder labels to a member that this is a copy of.
+    pub given_folders: Vec<String>,
 }
 
 impl MemberSummary {
@@ -145,7 +147,10 @@ fn describe_member(
 ) -> (StoredVersion, StoredDetails) {
     let details = record.get_details().unwrap_or_default();
     let own_labels = record.subtract_labels(template);
-    let folders = own_labels.iter().filter(|label| label.starts_with(FOLDER_PREFIX));
+    let given_folders = record.get_history().given_folders;
+    let folders = own_labels
+        .iter()
+        .filter(|label| label.starts_with(FOLDER_PREFIX) && !given_folders.contains(label));
     // Each version of a mailbox gives its messages their folders again.
     let is_in_mailbox = key.split(MEMBER_SEPARATOR).any(|part| parse_message_name(part).is_some());
     let count_protections = |record: &Record| {
@@ -158,7 +163,11 @@ fn describe_member(
         duplicate_key: details.duplicate_key,
         message_keys: record.list_message_keys(),
         folder_labels: folders.cloned().collect(),
-        has_own_label: own_labels.iter().any(|label| !is_in_mailbox || !is_folder_label(label)),
+        has_own_label: own_labels.iter().any(|label| {
+            !is_in_mailbox || !is_folder_label(label) || given_folders.contains(label)
+        }),
+        given_folders,
+        is_whole: record.get_relation().is_none_or(|relation| relation.family_role.is_none()),
         own_labels,
         has_protection: count_protections(record) > count_protections(template)
             || !template.subtract_labels(record).is_empty(),
@@ -180,6 +189,14 @@ fn iter_named_contents(view: &RowView, path: &[u64]) -> impl Iterator<Item = Con
     rows.map(|row| invert_digest(StoredEntry::from_row(&row).key.content))
 }
 
+/// Iterates over the bytes of each form in which `member` may have been stored, apart from its own.
+fn iter_other_forms(view: &RowView, member: &MemberSummary) -> impl Iterator<Item = ContentDigest> {
+    let hashes =
+        member.other_hashes.iter().map(|hash| ContentDigest::from_sha256(&hex::encode(hash)));
+    let paths = member.message_keys.iter().map(digest_message_path);
+    hashes.chain(paths.flat_map(|path| Vec::from_iter(iter_named_contents(view, &path))))
+}
+
 /// Returns what the entries in `view` say about a deletion of `member`. `own_contents` has the bytes of
 /// the container's deleted members. Without it, a deletion in any container counts.
 fn find_deletion(
@@ -199,14 +216,11 @@ fn find_deletion(
                 && entry.state.status != FileStatus::Retired
         })
     };
-    let digest = |hash: &[u8; 32]| ContentDigest::from_sha256(&hex::encode(hash));
-    let paths = Vec::from_iter(member.message_keys.iter().map(digest_message_path));
-    let forms = paths.iter().flat_map(|path| iter_named_contents(view, path));
     if member.content_hash == hash_content(&[]) {
         Deletion::None
-    } else if is_deleted(digest(&member.content_hash)) {
+    } else if is_deleted(ContentDigest::from_sha256(&hex::encode(member.content_hash))) {
         Deletion::Bytes
-    } else if member.other_hashes.iter().map(digest).chain(forms).any(is_deleted) {
+    } else if iter_other_forms(view, member).any(is_deleted) {
         Deletion::Message
     } else {
         Deletion::None
@@ -312,10 +326,12 @@ impl MemberPlan {
         let own_messages = view.map(|view| self.list_deleted_messages(view)).unwrap_or_default();
         let deletions = members.iter().map(|next| {
             let digest = || ContentDigest::from_sha256(&hex::encode(next.content_hash));
-            match view
-                .map_or(Deletion::None, |view| find_deletion(view, next, own_contents.as_ref()))
-            {
+            let Some(view) = view else { return Deletion::None };
+            let has_own_form =
+                || iter_other_forms(view, next).any(|own| own_messages.contains(&own));
+            match find_deletion(view, next, own_contents.as_ref()) {
                 Deletion::Bytes if own_messages.contains(&digest()) => Deletion::OwnMessage,
+                Deletion::Bytes | Deletion::Message if has_own_form() => Deletion::OwnForm,
                 deletion => deletion,
             }
         });
@@ -352,12 +368,18 @@ impl MemberPlan {
         self.stored[index].version.iter().flat_map(|version| &version.own_labels)
     }
 
+    /// Whether the stored member at `index` has `label` only for the folder that it is in.
+    fn is_file_folder(&self, index: usize, label: &String) -> bool {
+        let version = self.stored[index].version.as_ref();
+        is_folder_label(label)
+            && !self.protected_labels.contains_label(strip_unverified(label))
+            && version.is_none_or(|version| !version.given_folders.contains(label))
+    }
+
     /// Another version is in a folder of its own, whose grants an unverified label would cancel.
     fn list_suspect_labels(&self, index: usize) -> Vec<String> {
-        let labels = self.iter_own_labels(index).map(|label| strip_unverified(label));
-        let labels = labels
-            .filter(|label| !is_folder_label(label) || self.protected_labels.contains_label(label));
-        labels.map(str::to_owned).collect()
+        let labels = self.iter_own_labels(index).filter(|label| !self.is_file_folder(index, label));
+        labels.map(|label| strip_unverified(label).to_owned()).collect()
     }
 
     /// Returns the labels with which `member` has to be stored, or `None` if it is unchanged: in its
@@ -373,7 +395,8 @@ impl MemberPlan {
         let kept = old.iter().flat_map(|old| &old.own_labels).cloned();
         let kept = kept.chain(container_labels.iter().map(|&label| label.to_owned())).collect();
         let mut labels = MemberLabels { kept, ..MemberLabels::default() };
-        // Users change such labels too, so equal bytes have moved only if they left one folder for another.
+        // Before cluster version 11 no record said which such labels users had changed. So equal bytes
+        // have moved only if they left one folder for another.
         let is_own =
             |label: &str| member.folder_labels.iter().any(|own| own == strip_unverified(label));
         let may_have_moved = old.is_none_or(|old| {
@@ -393,12 +416,10 @@ impl MemberPlan {
         }
         // A message that leaves a folder keeps a wall or a hold on it.
         let is_stale = |label: &&String| {
-            let folder = strip_unverified(label);
             may_have_moved
-                && is_folder_label(label)
                 && !member.folder_labels.is_empty()
                 && !is_own(label)
-                && !self.protected_labels.contains_label(folder)
+                && placement.stored.is_some_and(|index| self.is_file_folder(index, label))
         };
         labels.removed =
             old.iter().flat_map(|old| &old.own_labels).filter(is_stale).cloned().collect();
@@ -417,16 +438,14 @@ impl MemberPlan {
             return (!is_unchanged).then_some(labels);
         }
         // A copy is in a folder of its own, but keeps a wall or a hold on the other one.
-        let copied = placement.sources.iter().flat_map(|&index| self.iter_own_labels(index));
-        labels.added.extend(
-            copied
-                .filter(|label| {
-                    member.folder_labels.is_empty()
-                        || !is_folder_label(label)
-                        || self.protected_labels.contains_label(strip_unverified(label))
-                })
-                .cloned(),
-        );
+        for &index in &placement.sources {
+            let copied = self.iter_own_labels(index).filter(|label| {
+                member.folder_labels.is_empty() || !self.is_file_folder(index, label)
+            });
+            labels.added.extend(copied.cloned());
+            let version = self.stored[index].version.iter();
+            labels.given_folders.extend(version.flat_map(|old| old.given_folders.clone()));
+        }
         labels.added.extend(placement.is_quarantined.then(|| crate::QUARANTINE_LABEL.to_owned()));
         let (unverified, plain): (Vec<_>, _) =
             inherited.into_iter().partition(|label| label.starts_with(UNVERIFIED_PREFIX));

@@ -23,6 +23,7 @@ use crate::document::hash_content;
 use crate::holds::HoldTable;
 use crate::indexer::check_build_memory;
 use crate::record::Record;
+use crate::record::history::History;
 use crate::record::relation::{
     FamilyRole, IS_DELETED, MEMBER_SEPARATOR, PendingChange, Relation, Role,
 };
@@ -254,7 +255,11 @@ impl ContainerSplit {
             }
             body.set_relation(Relation { role, family_role, ..Relation::default() });
             let document = Document { id, keywords: labels.added, body };
-            let encode = move || encode_member(&client, &template, document);
+            let history = History { given_folders: labels.given_folders, ..History::default() };
+            let encode = move || {
+                let (record, uploaded) = encode_member(&client, &template, document)?;
+                Ok::<_, Error>((record.replace_history(history), uploaded))
+            };
             Ok::<_, E>((seen_count, labels.removed, run_blocking(usize::MAX, encode).await??))
         };
         let tasks = Vec::from_iter(changed.into_iter().map(encode_member));
@@ -335,6 +340,7 @@ impl ContainerSplit {
         self.omitted_prefix.take_if(|prefix| !is_attachment || !summary.key.starts_with(&*prefix));
         if let Decision::Store(placement) = &decision
             && !placement.is_same_content
+            && !placement.was_in_message
         {
             if self.omitted_prefix.is_some() || options.skips_deleted && is_copy_of_deleted {
                 plan.vanished_ids.extend(plan.get_stored_id(placement).cloned());
@@ -425,7 +431,11 @@ impl ContainerSplit {
                 let mut labels = Vec::from_iter(old.list_labels().into_iter().map(str::to_owned));
                 labels.retain(|label| !removed_labels.contains(label));
                 labels.extend(new.subtract_labels(&template));
-                Ok(new.replace_labels(&labels)?.inherit_protection(old))
+                let mut history = new.get_history();
+                history.given_folders.extend(old.get_history().given_folders);
+                history.given_folders.sort_unstable();
+                history.given_folders.dedup();
+                Ok(new.replace_labels(&labels)?.replace_history(history).inherit_protection(old))
             };
             let writes = records
                 .iter()

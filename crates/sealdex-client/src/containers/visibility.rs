@@ -7,7 +7,7 @@ use sealdex_text::query::{Query, Term};
 use super::access::build_request;
 use super::queries::build_member_query;
 use crate::record::relation::{IS_CONTAINER, IS_DELETED, MEMBER_SEPARATOR, Role};
-use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
+use crate::{Client, Restriction, Result, StoredDocument};
 
 impl Client {
     /// Returns `files` so that a search for it also returns the containers among them.
@@ -26,16 +26,13 @@ impl Client {
         if !is_container || restriction.is_empty() {
             return Ok(is_allowed);
         }
-        let has_member = async |restriction| {
-            let request = build_request(build_member_query(&document.id), restriction);
-            Ok(self.search(SearchRequest { limit: Some(1), ..request }).await?.count() > 0)
-        };
         // Servers must not learn from the number of searches what a wall hides.
-        let unrestricted = Restriction::default();
-        let results: Result<_> =
-            tokio::try_join!(has_member(restriction), has_member(&unrestricted));
-        let (has_allowed_member, has_any_member) = results?;
-        Ok(is_allowed && (has_allowed_member || !has_any_member))
+        let members = build_member_query(&document.id);
+        let (allowed_count, member_count) = tokio::try_join!(
+            self.count_allowed_matches(members.clone(), restriction, None),
+            self.count_matches(members, None)
+        )?;
+        Ok(is_allowed && (allowed_count > 0 || member_count == 0))
     }
 
     /// Returns the query for the files that match `files` and are not hidden in that way.

@@ -285,6 +285,12 @@ impl Relation {
     }
 }
 
+/// Iterates over the IDs of the containers of which the document `id` can be a member.
+pub(crate) fn iter_container_ids(id: &[u8]) -> impl Iterator<Item = &str> {
+    let id = str::from_utf8(id).unwrap_or_default();
+    id.match_indices(MEMBER_SEPARATOR).map(|(end, _)| &id[..end])
+}
+
 /// Returns the term of the members of `container_id`, deleted ones included.
 pub(crate) fn build_container_term(container_id: &str) -> Term {
     format!("P:{}", &blake3::hash(container_id.as_bytes()).to_hex()[..32]).into()

@@ -4,6 +4,7 @@
 //! value, so a document takes about 18 bytes besides its ID (`journal/decisions/search/ids-on-the-gateway.md`).
 
 use std::borrow::Cow;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
@@ -16,6 +17,7 @@ use super::keystream::Keystream;
 use super::table_store::StoredTable;
 use crate::Result;
 use crate::record::Record;
+use crate::record::relation::iter_container_ids;
 
 /// A record with the hash of its ID.
 #[derive(Clone)]
@@ -47,6 +49,8 @@ pub(crate) struct RunTable {
     duplicate_keys: Bytes,
     /// Set if the table is in a file, where `ids`, `dates` and `duplicate_keys` are encrypted.
     keystreams: Option<Box<TableKeystreams>>,
+    /// The ascending low bits of the hashes for [`Self::may_have_members`].
+    container_hashes: OnceLock<Box<[u64]>>,
 }
 
 pub(super) struct TableKeystreams {
@@ -163,6 +167,7 @@ impl RunTable {
                 .map(|sections| sections.map(|section| Column::open(bytes.slice_ref(section)))),
             duplicate_keys: bytes.slice_ref(duplicate_keys),
             keystreams: None,
+            container_hashes: OnceLock::new(),
         })
     }
 
@@ -182,6 +187,22 @@ impl RunTable {
             keystreams.ids.apply_at(start, id.to_mut());
         }
         id
+    }
+
+    /// Whether a document may be a member of the container with `hash`. The first call reads all IDs.
+    pub fn may_have_members(&self, keys: &LookupKeys, hash: DocumentHash) -> bool {
+        let hashes = self.container_hashes.get_or_init(|| {
+            let mut hashes = Vec::new();
+            for ordinal in 0..self.hash_prefixes.len() as u32 / 4 {
+                let id = self.get_id(ordinal);
+                let own = iter_container_ids(&id).map(|id| keys.hash_document_id(id.as_bytes()));
+                hashes.extend(own.map(|hash| hash.0 as u64));
+            }
+            hashes.sort_unstable();
+            hashes.dedup();
+            hashes.into()
+        });
+        hashes.binary_search(&(hash.0 as u64)).is_ok()
     }
 
     #[inline]

@@ -336,6 +336,13 @@ impl Client {
             return Ok(RoundOutcome::Busy(id));
         }
         let rows = self.derive_rows(update, &records, &operations).await?;
+        if let (Some(related), Dependency::Request(_)) = (&related, dependency)
+            && holds.requires_guards()
+        {
+            let is_stored =
+                |hash: &_| records.contains_key(hash) || resolution.ordinals.contains_key(hash);
+            Box::pin(self.complete_orphan_deletions(&mut operations, related, is_stored)).await?;
+        }
         // Only a synchronization writes the entries of its deletes itself.
         let is_user_deletion = !matches!(dependency, Dependency::Rows(_));
         if let Some(related) = &related

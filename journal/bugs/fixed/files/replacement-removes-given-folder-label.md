@@ -8,7 +8,8 @@ label. The previous release kept it.
 **Cause.** `choose_labels` in `containers/plan.rs` takes every unprotected `folder:` label that the file lacks for a folder that the message
 has left.
 
-**Fix.** Only a message whose bytes or folders have changed loses such a label. Records do not say who gave one, so that message still loses
-an unprotected `folder:` label of a user.
+**Fix.** A member [records the `folder:` labels that requests gave it](../../../decisions/files/container-history.md), and keeps them. One that was given before `finalize` stays
+only while the message's bytes and folders are unchanged.
 
-**Test.** `test_grown_mailbox_keeps_a_folder_label_that_a_user_gave` in `tests/known_bugs/test_replaced_members.py`.
+**Test.** `test_grown_mailbox_keeps_a_folder_label_that_a_user_gave` in `tests/known_bugs/test_replaced_members.py`, and
+`test_refiled_message_keeps_a_folder_label_that_a_user_gave` in `tests/known_bugs/test_displaced_members.py`.

@@ -47,6 +47,8 @@ pub(in crate::containers) enum Deletion {
     Message,
     /// One had its bytes.
     Bytes,
+    /// A message of this container was another form of it.
+    OwnForm,
     /// A message of this container had its bytes.
     OwnMessage,
 }
@@ -71,8 +73,12 @@ pub(in crate::containers) struct StoredVersion {
     pub message_keys: Vec<DuplicateKey>,
     /// The labels that its container lacks.
     pub own_labels: Vec<String>,
-    /// Those among them that name a folder.
+    /// Those among them that name a folder, apart from `given_folders`.
     pub folder_labels: Vec<String>,
+    /// The folder labels that a request has given it.
+    pub given_folders: Vec<String>,
+    /// Whether it is in no family, so that its attachments are part of it.
+    pub is_whole: bool,
     /// Whether one of them does not follow from the file.
     pub has_own_label: bool,
     /// Whether it has an inherited wall or a kept hold that its container lacks, or lacks a label
@@ -105,6 +111,8 @@ pub(in crate::containers) struct Placement {
     pub stored: Option<usize>,
     /// Whether the container has had its content, so that no deletion of a copy applies.
     pub is_same_content: bool,
+    /// Whether it is an attachment that its stored message has had, so that no deletion of a copy applies.
+    pub was_in_message: bool,
     /// The members that it is a copy or an attachment of. It gets their labels.
     pub sources: Vec<usize>,
     /// Those that it may be a version of. It gets their labels as unverified ones.

@@ -238,6 +238,14 @@ impl<'a> Matcher<'a> {
         candidates.retain(|_| message.is_some() || self.is_deleted_key(key));
         self.used_keys.extend(entries.iter().map(|entry| entry.key.clone()));
         self.match_group(&entries, &candidates);
+        let versions = message.iter().flat_map(|own| own.stored.iter().chain(&own.sources));
+        let was_in_message = versions.filter_map(|&index| self.get_version(index)).any(|old| {
+            old.is_whole
+                && (root.summary.other_hashes.contains(&old.content_hash)
+                    || old
+                        .duplicate_key
+                        .is_some_and(|key| root.summary.message_keys.contains(&key)))
+        });
         for entry in &entries {
             let Some(Decision::Store(mut placement)) = self.decisions[entry.index].clone() else {
                 continue;
@@ -257,6 +265,7 @@ impl<'a> Matcher<'a> {
                 placement.sources.extend(message.stored.iter().chain(&message.sources));
                 placement.suspects.extend(&message.suspects);
                 placement.is_quarantined |= message.is_quarantined;
+                placement.was_in_message = was_in_message;
             }
             self.decisions[entry.index] = Some(match decision {
                 Decision::Kept => Decision::Kept,
@@ -476,10 +485,11 @@ impl<'a> Matcher<'a> {
                 self.accept_deletion(entry, Some(index));
             }
         }
-        // A message has another key if it was edited before its deletion, or if its mailbox has moved.
+        // A message has another key if it was edited before its deletion, if its mailbox has moved, or if
+        // it is another delivery.
         if deleted.iter().any(|&index| !self.is_claimed[index]) {
             for entry in &entries {
-                if self.deletions[entry.index] == Deletion::OwnMessage {
+                if matches!(self.deletions[entry.index], Deletion::OwnForm | Deletion::OwnMessage) {
                     self.accept_deletion(entry, None);
                 }
             }
