@@ -70,6 +70,17 @@ impl ApiError {
         self
     }
 
+    /// Turns `overloaded` into `unavailable` while the searches of `client` wait for other gateways.
+    /// Those searches then fill the limits of reads, whatever the caller's share is.
+    pub fn with_owner_delay(self, client: &sealdex_client::Client) -> Self {
+        if self.code != ErrorCode::Overloaded || !client.is_waiting_for_owners() {
+            return self;
+        }
+        let message =
+            "reads wait for the gateways that hold a part of the index, which are slow or down";
+        Self::new(ErrorCode::Unavailable, message)
+    }
+
     /// Like [`Self::with_migration`], for a search, which may also wait for segments to be rewritten.
     pub fn with_segment_migration(mut self, client: &sealdex_client::Client) -> Self {
         if self.code == ErrorCode::Unavailable && client.has_previous_segments() {

@@ -154,6 +154,10 @@ async fn run_request(
             }
             Err(error) => (Err(error), None),
         };
+    let result = result.map_err(|error| match endpoint.class.is_read() {
+        true => error.with_owner_delay(&state.client),
+        false => error,
+    });
     let mut response = result.map_err(|error| error.with_migration(&state.client)).into_response();
     if reports_log_index && context.is_some() {
         response.headers_mut().insert(LOG_INDEX_HEADER, state.client.get_log_index().into());

@@ -32,7 +32,7 @@ one large gateway among small ones keeps the local path, and the way back needs 
 ## Failures
 
 Only a majority of the members removes one. The design had a gateway that is cut off report itself unready. But it cannot tell that from the death of all the others, and the CLI takes a failed `/health` for a dead gateway.
-So it loads what it cannot reach, as a lone gateway always has.
+So it loads what it cannot reach, as a lone gateway always has. Reports of [served segments](served-segments.md) later replaced the rules for ending a takeover, and `/health` now fails during one.
 
 **Found by a tester:** a probe first asked only whether a gateway answers. Two owners that reached the other gateways but no server were never replaced, and every search got 503.
 A report now says whether the last read barrier failed, which counts as an outage for a prober whose own succeeded.

@@ -11,6 +11,7 @@ use super::balance::OWNER_COUNT;
 use super::planner::{Holdings, Planner};
 use super::preload::MAX_CONCURRENT_PRELOADS;
 use super::probes::{self, MAX_ROUND_TIME, list_registered, probe_gateways};
+use super::routing::HolderRank;
 use super::setting::OwnerSetting;
 use super::table::{OwnerTable, get_slot_index};
 use crate::Result;
@@ -111,6 +112,7 @@ impl Controller {
         let cached = self.snapshots.get_cached_catalog();
         self.has_loaded |= cached.is_loaded() || self.snapshots.cluster.peers.is_accepting();
         self.update_fit(&cached);
+        self.update_waits(&cached);
         drop(cached);
         self.setting.refresh_value(&self.snapshots.cluster)?;
         if self.setting.table.is_none() && self.can_hold_all {
@@ -146,6 +148,19 @@ impl Controller {
             self.write.start_unless_running(self.setting.replace_value(cluster.clone(), &table));
         }
         Ok(())
+    }
+
+    fn update_waits(&self, catalog: &CatalogView) {
+        let (routing, own_key) =
+            (&self.snapshots.routing, self.snapshots.cluster.context.fingerprint);
+        let foreign = catalog.runs.iter().filter(|view| !view.is_local() && !view.is_outdated());
+        let best_ranks =
+            foreign.map(|view| routing.list_serving_ranks(&view.run, own_key).first().copied());
+        let best_ranks = Vec::from_iter(best_ranks);
+        routing.waits.set_state(
+            best_ranks.contains(&None),
+            best_ranks.contains(&Some(HolderRank::SlowHolder)),
+        );
     }
 
     fn update_fit(&mut self, catalog: &CatalogView) {

@@ -15,6 +15,11 @@ use super::table::{OwnerTable, SAMPLE_SLOT};
 pub(super) const EVICTION_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 6 } else { 300 });
 /// The timeout for the owners of a slot that has no other.
 pub(super) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 2 } else { 10 });
+/// A reply is late if its latency exceeds twice the median by this much.
+const LATE_MARGIN: Duration = Duration::from_millis(100);
+/// After two late replies in a row, a gateway counts as slow for this many rounds. Its latency may
+/// fall only because it is no longer asked.
+pub(super) const SLOW_ROUND_COUNT: u8 = 10;
 
 /// What one gateway reports to the others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,12 +39,15 @@ pub(super) struct ProbeReply {
     pub report: Report,
     /// The segments that the gateway can search at once. `None` before cluster version 11.
     pub served_segments: Option<HashSet<SegmentId>>,
+    /// The probe's round trip, plus that of the gateway's last barrier from cluster version 11.
+    pub latency: Duration,
 }
 
 /// One probe of each other gateway, and one read barrier.
 pub(super) struct ProbeRound {
     pub replies: BTreeMap<KeyFingerprint, Option<ProbeReply>>,
-    pub has_passed_barrier: bool,
+    /// `None` if the barrier has failed.
+    pub barrier_latency: Option<Duration>,
     /// The time since the end of the previous round.
     pub elapsed: Duration,
     /// The segments of this gateway's catalog when the round began.
@@ -50,6 +58,9 @@ struct Peer {
     reply: Option<ProbeReply>,
     /// How long it has not answered, or has lacked the servers while this gateway reached them.
     outage: Option<Duration>,
+    is_late: bool,
+    /// The rounds for which it still counts as slow.
+    slow_round_count: u8,
 }
 
 /// The state after the last round of probes.
@@ -58,6 +69,8 @@ pub(crate) struct Liveness {
     peers: BTreeMap<KeyFingerprint, Peer>,
     /// Whether this gateway's read barrier has failed.
     pub lacks_servers: bool,
+    /// That of this gateway's read barrier, or 0 if it has failed.
+    pub barrier_latency: Duration,
     /// [`ProbeRound::segments`] of the last round, and of the one before.
     segments: [Arc<HashSet<SegmentId>>; 2],
 }
@@ -65,20 +78,31 @@ pub(crate) struct Liveness {
 impl Liveness {
     /// Returns the state after `round`.
     pub(super) fn apply_round(&self, round: ProbeRound) -> Self {
-        let ProbeRound { replies, has_passed_barrier, elapsed, segments } = round;
+        let ProbeRound { replies, barrier_latency, elapsed, segments } = round;
+        let mut latencies = Vec::from_iter(replies.values().flatten().map(|reply| reply.latency));
+        latencies.sort_unstable();
+        let median = latencies.get(latencies.len().saturating_sub(1) / 2);
+        let max_latency = 2 * median.copied().unwrap_or_default() + LATE_MARGIN;
         let peers = replies.into_iter().map(|(key, reply)| {
             let previous = self.get_outage(key);
             let outage = match &reply {
                 Some(reply) if !reply.report.lacks_servers => None,
                 // An outage of the servers counts neither against a gateway nor for it.
-                Some(_) if !has_passed_barrier => previous,
+                Some(_) if barrier_latency.is_none() => previous,
                 _ => Some(previous.unwrap_or_default() + elapsed),
             };
-            (key, Peer { reply, outage })
+            let is_late = reply.as_ref().is_some_and(|reply| reply.latency > max_latency);
+            let slow_round_count =
+                self.peers.get(&key).map_or(0, |peer| match is_late && peer.is_late {
+                    true => SLOW_ROUND_COUNT,
+                    false => peer.slow_round_count.saturating_sub(1),
+                });
+            (key, Peer { reply, outage, is_late, slow_round_count })
         });
         Self {
             peers: peers.collect(),
-            lacks_servers: !has_passed_barrier,
+            lacks_servers: barrier_latency.is_none(),
+            barrier_latency: barrier_latency.unwrap_or_default(),
             segments: [segments.into(), self.segments[0].clone()],
         }
     }
@@ -95,6 +119,11 @@ impl Liveness {
     /// Returns how long `gateway` has been unavailable, if it is.
     pub fn get_outage(&self, gateway: KeyFingerprint) -> Option<Duration> {
         self.peers.get(&gateway)?.outage
+    }
+
+    /// Whether `gateway` has lately needed much longer than the others to answer and to reach the servers.
+    pub fn is_slow(&self, gateway: KeyFingerprint) -> bool {
+        self.peers.get(&gateway).is_some_and(|peer| peer.slow_round_count > 0)
     }
 
     pub fn list_outages(
@@ -125,7 +154,8 @@ impl Liveness {
     ///
     /// Only a majority removes a member, so one that is cut off removes none. A member that reports
     /// a lack of servers abstains: it can write no table, so two majorities of the rest intersect.
-    /// A minority admits gateways too, but none of the `evicted`, which the majority would remove again.
+    /// A minority admits the gateways that `own_key` reaches, but none of the `evicted`, which the
+    /// majority would remove again.
     pub fn elect_members(
         &self,
         table: &OwnerTable,
@@ -150,7 +180,8 @@ impl Liveness {
             2 * outages.filter(|&outage| outage >= timeout).count() > voter_count
         };
         let is_up = |key: KeyFingerprint| {
-            let total_count = if evicted.contains(&key) { voter_count } else { votes.len() };
+            let needs_majority = evicted.contains(&key) || self.get_outage(key).is_some();
+            let total_count = if needs_majority { voter_count } else { votes.len() };
             2 * votes.iter().filter(|votes| votes.get(&key) == Some(&None)).count() > total_count
         };
         let mut failed = members.clone();
@@ -182,11 +213,15 @@ mod tests {
         let probe = |number| {
             let votes = (0..6).map(|to| (create_key(to), is_failed(number, to).then_some(outage)));
             let report = Report { outages: votes.collect(), ..Report::default() };
-            (!is_failed(0, number)).then_some(ProbeReply { report, served_segments: None })
+            (!is_failed(0, number)).then_some(ProbeReply {
+                report,
+                served_segments: None,
+                latency: Duration::ZERO,
+            })
         };
         let liveness = Liveness::default().apply_round(ProbeRound {
             replies: (1..6).map(|number| (create_key(number), probe(number))).collect(),
-            has_passed_barrier: true,
+            barrier_latency: Some(Duration::ZERO),
             elapsed: outage,
             segments: HashSet::default(),
         });

@@ -1,8 +1,9 @@
 //! Divides the indexes of runs among gateways, once they exceed a gateway's memory.
 //!
 //! An owner is a pure function of immutable runs, so ownership needs no lease and affects no answer.
-//! A [`setting`] holds the [`table`] of owners. Each gateway's [`controller`] follows it, and changes
-//! it by the [`liveness`] that its [`probes`] find. Searches read it through [`routing`].
+//! A [`setting`] holds the [`table`] of owners. Each gateway's [`controller`] follows it, and its
+//! [`planner`] changes it by the [`liveness`] that its [`probes`] find. The table says who should hold a
+//! run, and the probes who does: searches and questions ask in the order of [`routing`].
 //!
 //! | Data | Held by |
 //! |---|---|
@@ -20,18 +21,21 @@
 //! the slot of its shard's first hash. Each slot names two owners and two targets
 //! (`ownership/table.rs`). Any member plans the moves that leave the members' loads within one slot
 //! of each other (`ownership/balance.rs`), and writes them by compare-and-swap. A target loads its
-//! slot, serves it, and then records itself as the owner. The former owner frees it 15 s later, as
-//! it does a run that a merge has replaced. The setting first appears when a gateway exceeds its
-//! share. From then on, gateways probe each other every second (`ownership/liveness.rs`).
+//! slot, serves it, and then records itself as the owner. **A gateway gives up a slot only while an
+//! owner reports that it serves all its runs,** and frees it 15 s later. The setting first appears when a
+//! gateway exceeds its share. From then on, gateways probe each other every second. Before cluster
+//! version 11 a report has no segments, and an available owner counts as serving.
 //!
 //! | Event | Reaction |
 //! |---|---|
 //! | A gateway starts | It joins once most members reach it, and takes its share from the fullest |
 //! | An owner restarts, pauses, dies, or loses the servers that others reach | Searches use the other owner. A restart reads only its own indexes, from `index-cache`. After 5 minutes a majority of the members removes it |
+//! | An owner is still loading a run, or is much slower than the others | It is asked last. It refuses a run that it has not loaded within 200 ms |
 //! | A gateway is revoked | It is removed at once |
-//! | Both owners of a slot are gone | Searches get 503, never a partial result. Gets and updates continue, except for containers and some imports. After 10 s a majority removes both, and the survivors load their slots |
-//! | The same without a majority, or a gateway is cut off from the others | It removes nobody. After 20 s it loads the slots that it cannot reach, into temporary files if necessary, and frees them when an owner returns |
-//! | A merge or an import | Before the publication, the indexer waits up to 60 s while the owners load the new indexes (`ownership/preload.rs`). A seal waits for nobody |
+//! | Both owners of a slot are gone | Searches get 503, never a partial result, and `/health` fails ([`readiness`]). Gets and updates continue, except for containers and some imports. After 10 s a majority of the members that reach the servers removes both, and the survivors load their slots |
+//! | The same without a majority, or a gateway is cut off from the others | It removes nobody. After 20 s it loads the slots that it cannot reach, into temporary files if necessary |
+//! | Nobody serves a slot for 60 s, although its owners answer | Each gateway that has loaded its own slots loads that one too |
+//! | A merge or an import | Before the publication, the indexer waits up to 60 s until one owner has loaded each new index, and as long again for the others (`ownership/preload.rs`). A seal waits for nobody |
 //! | The leaves split | Both halves keep the owners of their slot |
 //!
 //! An even number of members forms two halves, each with one owner of every slot, so a search asks
@@ -70,6 +74,7 @@ mod simulation;
 mod status;
 mod table;
 mod version_question;
+mod waits;
 
 use std::sync::Arc;
 
@@ -85,6 +90,8 @@ pub(crate) use status::{count_owned_segments, get_held_bytes, get_index_status};
 pub(crate) use table::OwnerTable;
 pub(crate) use table::{SAMPLE_SLOT, get_slot_index};
 pub(crate) use version_question::{TestedVersion, test_versions};
+#[cfg(test)]
+pub(crate) use waits::MAX_SEARCHES_IN_OUTAGE;
 
 use crate::snapshot::Snapshots;
 

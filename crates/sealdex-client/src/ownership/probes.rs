@@ -37,7 +37,8 @@ struct GetServedSegments;
 
 impl PeerRequest for GetServedSegments {
     const METHOD: &'static str = "served-segments";
-    type Reply = (Report, Vec<SegmentId>);
+    /// Also has the latency of the gateway's last barrier.
+    type Reply = (Report, Vec<SegmentId>, Duration);
 }
 
 pub(super) fn register_handlers(snapshots: &Arc<Snapshots>, zone: Option<Zone>) {
@@ -55,7 +56,8 @@ pub(super) fn register_handlers(snapshots: &Arc<Snapshots>, zone: Option<Zone>) 
         std::future::ready(Ok(create_first_report(&snapshots)))
     });
     service.register_handler(snapshots, move |snapshots, _, GetServedSegments| {
-        std::future::ready(Ok((create_report(&snapshots), snapshots.list_served_segments())))
+        let (report, segments) = (create_report(&snapshots), snapshots.list_served_segments());
+        std::future::ready(Ok((report, segments, snapshots.routing.get_liveness().barrier_latency)))
     });
 }
 
@@ -71,13 +73,22 @@ pub(super) fn list_registered(cluster: &Cluster) -> Vec<KeyFingerprint> {
 }
 
 async fn send_probe(cluster: &Cluster, gateway: KeyFingerprint) -> Result<ProbeReply> {
-    let (peers, lane) = (&cluster.peers, Lane::Interactive);
+    let (peers, lane, start_time) = (&cluster.peers, Lane::Interactive, Instant::now());
     if !cluster.has_version(Version::V11) {
         let report = peers.call(gateway, lane, &GetReport, PROBE_TIMEOUT).await?;
-        return Ok(ProbeReply { report, served_segments: None });
+        return Ok(ProbeReply { report, served_segments: None, latency: start_time.elapsed() });
     }
-    let (report, segments) = peers.call(gateway, lane, &GetServedSegments, PROBE_TIMEOUT).await?;
-    Ok(ProbeReply { report, served_segments: Some(segments.into_iter().collect()) })
+    let (report, segments, barrier_latency) =
+        peers.call(gateway, lane, &GetServedSegments, PROBE_TIMEOUT).await?;
+    let latency = start_time.elapsed() + barrier_latency;
+    Ok(ProbeReply { report, served_segments: Some(segments.into_iter().collect()), latency })
+}
+
+/// Returns `None` if the barrier fails.
+async fn measure_barrier(cluster: &Cluster) -> Option<Duration> {
+    let start_time = Instant::now();
+    timeout(PROBE_TIMEOUT, cluster.run_barrier()).await.ok()?.ok()?;
+    Some(start_time.elapsed())
 }
 
 /// Runs rounds of probes until it is dropped.
@@ -91,16 +102,16 @@ pub(super) async fn probe_gateways(snapshots: Arc<Snapshots>) {
         gateways.extend(routing.get_table().iter().flat_map(|table| table.get_members()));
         gateways.remove(&cluster.context.fingerprint);
         let catalog = cluster.read_state(|state| state.catalog.clone());
-        let (results, barrier) = tokio::join!(
+        let (results, barrier_latency) = tokio::join!(
             join_all(gateways.iter().map(|&key| send_probe(cluster, key))),
-            timeout(PROBE_TIMEOUT, cluster.run_barrier())
+            measure_barrier(cluster)
         );
         let errors = results.iter().map(|result| result.as_ref().err().map(ToString::to_string));
         let errors = Vec::from_iter(errors);
         let previous = routing.get_liveness();
         let liveness = previous.apply_round(ProbeRound {
             replies: gateways.iter().copied().zip(results.into_iter().map(Result::ok)).collect(),
-            has_passed_barrier: matches!(barrier, Ok(Ok(()))),
+            barrier_latency,
             elapsed: previous_end.elapsed().min(MAX_ROUND_TIME),
             segments: catalog.iter_segment_runs().map(|run| run.segment.id).collect(),
         });

@@ -4,6 +4,11 @@ use crate::Client;
 use crate::snapshot::RunView;
 
 impl Client {
+    /// Whether searches wait for other gateways: some run has only slow holders, or none.
+    pub fn is_waiting_for_owners(&self) -> bool {
+        self.0.snapshots.routing.waits.is_delayed()
+    }
+
     /// Whether this gateway has loaded its tables and indexes, and reaches a gateway that serves each
     /// other run. It sends no message.
     ///
@@ -16,7 +21,7 @@ impl Client {
         let is_searchable = |view: &RunView| {
             view.is_searchable()
                 && (view.is_local()
-                    || snapshots.routing.count_serving_gateways(&view.run, own_key) > 0)
+                    || !snapshots.routing.list_serving_ranks(&view.run, own_key).is_empty())
         };
         let is_loadable = |view: &RunView| {
             !view.is_outdated()

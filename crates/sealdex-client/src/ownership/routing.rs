@@ -8,12 +8,14 @@ use sealdex_protocol::{KeyFingerprint, SegmentId};
 
 use super::liveness::Liveness;
 use super::table::{OwnerTable, get_slot_index};
+use super::waits::OwnerWaits;
 
 /// What this gateway has last learned. Stale values cost a retry, and change no answer.
 #[derive(Default)]
 pub(crate) struct Routing {
     table: RwLock<Option<Arc<OwnerTable>>>,
     liveness: RwLock<Arc<Liveness>>,
+    pub waits: OwnerWaits,
 }
 
 /// How well a gateway can answer for one run. The least is asked first.
@@ -23,6 +25,8 @@ pub(crate) enum HolderRank {
     ServingOwner,
     /// It has loaded the run without owning it.
     ServingPeer,
+    /// It has loaded the run, but is much slower than the other gateways.
+    SlowHolder,
     /// An owner whose last report lacks the run.
     LoadingOwner,
     /// An owner that does not answer, or that lacks the servers.
@@ -62,14 +66,15 @@ impl Routing {
         rank_holders(&table, &self.get_liveness(), (index, run.segment.id), caller)
     }
 
-    /// Returns the number of other gateways that serve `run`. An available owner counts for a run that
-    /// is newer than its report.
-    pub fn count_serving_gateways(&self, run: &Run, caller: KeyFingerprint) -> usize {
+    /// Returns the ranks of the other gateways that serve `run`, in order. An available owner counts
+    /// for a run that is newer than its report.
+    pub(super) fn list_serving_ranks(&self, run: &Run, caller: KeyFingerprint) -> Vec<HolderRank> {
         let max_rank = match self.liveness.read().is_report_due(run.segment.id) {
-            true => HolderRank::ServingPeer,
+            true => HolderRank::SlowHolder,
             false => HolderRank::LoadingOwner,
         };
-        self.rank_holders(run, caller).iter().filter(|(rank, _)| *rank <= max_rank).count()
+        let ranks = self.rank_holders(run, caller).into_iter().map(|(rank, _)| rank);
+        ranks.filter(|&rank| rank <= max_rank).collect()
     }
 }
 
@@ -95,6 +100,9 @@ pub(super) fn rank_holders(
     peers.rotate_left(rotation);
     let ranked_peers = peers.into_iter().map(|key| (HolderRank::ServingPeer, key));
     let mut holders = Vec::from_iter(ranked_owners.chain(ranked_peers));
+    for (rank, _) in holders.iter_mut().filter(|(_, key)| liveness.is_slow(*key)) {
+        *rank = HolderRank::SlowHolder.max(*rank);
+    }
     holders.sort_by_key(|&(rank, _)| rank);
     holders
 }

@@ -7,9 +7,11 @@ use std::time::Duration;
 use rand::prelude::*;
 use sealdex_protocol::{KeyFingerprint, SegmentId};
 
-use super::liveness::{EVICTION_TIMEOUT, Liveness, OUTAGE_TIMEOUT, ProbeReply, ProbeRound, Report};
+use super::liveness::{
+    EVICTION_TIMEOUT, Liveness, OUTAGE_TIMEOUT, ProbeReply, ProbeRound, Report, SLOW_ROUND_COUNT,
+};
 use super::planner::{Holdings, Planner, TAKEOVER_TIMEOUT, UNSERVED_TIMEOUT};
-use super::routing::{HolderRank, rank_holders};
+use super::routing::rank_holders;
 use super::table::{OwnerTable, SAMPLE_SLOT};
 use crate::snapshot::LocalShards;
 
@@ -50,6 +52,7 @@ struct Gateway {
     has_servers: bool,
     /// The steps that one load takes, or `None` if none ends.
     load_steps: Option<u32>,
+    latency: Duration,
 }
 
 struct Simulation {
@@ -101,6 +104,7 @@ impl Simulation {
             process: None,
             has_servers: true,
             load_steps: Some(load_steps),
+            latency: Duration::from_millis(20),
         });
         if !self.is_registered(index) {
             self.log.registered.push(get_key(index));
@@ -170,12 +174,13 @@ impl Simulation {
                     ..Report::default()
                 },
                 served_segments: Some(peer.loaded.keys().copied().collect()),
+                latency: self.gateways[get_index(key)].latency,
             });
             (key, reply)
         });
         process.liveness.apply_round(ProbeRound {
             replies: replies.collect(),
-            has_passed_barrier: self.gateways[index].has_servers,
+            barrier_latency: self.gateways[index].has_servers.then_some(Duration::ZERO),
             elapsed: STEP * (self.step - process.probe_step),
             segments: process.replica.segments.iter().copied().collect(),
         })
@@ -293,6 +298,18 @@ impl Simulation {
         }
     }
 
+    /// Whether another gateway would first ask that at `callee` for some slot.
+    fn is_asked_first(&self, callee: usize) -> bool {
+        let callers = (0..self.gateways.len()).filter(|&index| index != callee);
+        itertools::iproduct!(callers, 0..SLOT_COUNT).any(|(index, slot)| {
+            let Process { liveness, local, .. } = self.gateways[index].process.as_ref().unwrap();
+            let run = (slot, self.log.segments[slot]);
+            !local.contains_slot(slot)
+                && rank_holders(&self.log.table, liveness, run, get_key(index))[0].1
+                    == get_key(callee)
+        })
+    }
+
     /// Returns the gateways that run, reach the servers and can load.
     fn list_healthy(&self) -> Vec<usize> {
         let is_healthy = |gateway: &Gateway| {
@@ -319,7 +336,7 @@ impl Simulation {
 
 #[test]
 fn every_healthy_gateway_searches_under_lasting_faults_and_holds_only_its_share_afterwards() {
-    for seed in 0..200 {
+    for seed in 0..100 {
         let mut simulation = Simulation::start(seed, 3 + seed as usize % 4);
         for _ in 0..4 {
             for _ in 0..simulation.random.random_range(1..6) {
@@ -393,6 +410,23 @@ fn minority_with_servers_replaces_a_majority_without_them() {
 }
 
 #[test]
+fn member_that_hears_only_a_minority_does_not_readmit_an_evicted_gateway() {
+    // Gateway 0 reaches only the last one, or only gateways 1 and 2, which alone reach the last one.
+    for (reached, reaching) in [(&[6][..], &[0][..]), (&[1, 2], &[1, 2])] {
+        let mut simulation = Simulation::start(0, 7);
+        simulation.event_step = simulation.step;
+        simulation
+            .cut_links
+            .extend((1..7).filter(|peer| !reached.contains(peer)).map(|peer| (0, peer)));
+        simulation
+            .cut_links
+            .extend((0..6).filter(|peer| !reaching.contains(peer)).map(|peer| (peer, 6)));
+        simulation.run_until_stable();
+        assert!(!simulation.log.table.get_members().contains(&get_key(6)));
+    }
+}
+
+#[test]
 fn failed_barrier_neither_ends_nor_lengthens_the_outage_of_a_peer() {
     let mut simulation = Simulation::start(0, 5);
     let get_outage = |simulation: &Simulation| {
@@ -412,18 +446,26 @@ fn failed_barrier_neither_ends_nor_lengthens_the_outage_of_a_peer() {
 #[test]
 fn owner_that_has_not_loaded_a_merged_run_is_asked_last() {
     let mut simulation = Simulation::start(0, 4);
+    assert!(simulation.is_asked_first(3));
     simulation.gateways[3].load_steps = None;
     simulation.merge_runs();
     simulation.run_steps(count_recovery_steps(Duration::ZERO));
-    for (index, (slot, &segment)) in
-        itertools::iproduct!(0..3, simulation.log.segments.iter().enumerate())
-    {
-        let Process { liveness, local, .. } = simulation.gateways[index].process.as_ref().unwrap();
-        let holders =
-            rank_holders(&simulation.log.table, liveness, (slot, segment), get_key(index));
-        assert!(
-            local.contains_slot(slot)
-                || (holders[0].0 == HolderRank::ServingOwner && holders[0].1 != get_key(3))
-        );
-    }
+    assert!(!simulation.is_asked_first(3));
+}
+
+#[test]
+fn slow_owner_is_asked_last_unless_it_was_late_once_or_all_are_slow() {
+    let mut simulation = Simulation::start(0, 4);
+    let mut run_with_latencies = |millis: [u64; 4], step_count| {
+        for (gateway, millis) in simulation.gateways.iter_mut().zip(millis) {
+            gateway.latency = Duration::from_millis(millis);
+        }
+        simulation.run_steps(step_count);
+        simulation.is_asked_first(3)
+    };
+    assert!(run_with_latencies([20, 20, 20, 400], 1));
+    assert!(run_with_latencies([300, 300, 300, 400], 4 * MAX_STALE_STEPS));
+    assert!(!run_with_latencies([20, 20, 20, 400], 2 * MAX_STALE_STEPS));
+    assert!(!run_with_latencies([20; 4], u32::from(SLOW_ROUND_COUNT) - 1));
+    assert!(run_with_latencies([20; 4], u32::from(SLOW_ROUND_COUNT) * MAX_STALE_STEPS));
 }

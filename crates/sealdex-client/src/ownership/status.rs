@@ -41,7 +41,7 @@ pub(crate) fn get_index_status(snapshots: &Snapshots, catalog: &CatalogView) -> 
     let segment_runs = catalog.runs.iter().filter(|view| view.run.has_segment());
     let owner_counts =
         Vec::from_iter(segment_runs.clone().filter(|view| !view.is_local()).map(|view| {
-            routing.count_serving_gateways(&view.run, snapshots.cluster.context.fingerprint)
+            routing.list_serving_ranks(&view.run, snapshots.cluster.context.fingerprint).len()
         }));
     let is_in_one_zone = |view: &&RunView| {
         table.as_ref().is_some_and(|table| {

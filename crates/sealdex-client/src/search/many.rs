@@ -51,7 +51,10 @@ async fn run_step(
     let mut indexes =
         Vec::from_iter((0..searches.len()).filter(|&index| searches[index].is_batchable));
     indexes.shuffle(&mut rand::rng());
-    if !indexes.is_empty() {
+    // A search that is not admitted here asks again when the stream is read.
+    if !indexes.is_empty()
+        && let Ok(_permit) = snapshots.routing.waits.admit_search()
+    {
         let shuffled = Vec::from_iter(indexes.iter().map(|&index| searches[index].clone()));
         let batched = match searcher.join_batch(&shuffled, None).await {
             // The batch was only a barrier, and the parts share messages if they run together.
@@ -71,6 +74,7 @@ async fn run_step(
     stream::iter(searches.into_iter().zip(outcomes)).then(move |(search, outcome)| {
         let client = client.clone();
         async move {
+            let _permit = client.0.snapshots.routing.waits.admit_search()?;
             let searcher = &client.0.searcher;
             let first_attempt = match outcome {
                 Some(progress) => Either::Left(searcher.finish_search(&search, progress?)),

@@ -90,6 +90,7 @@ impl Client {
     }
 
     async fn run_prepared_search(&self, search: PreparedSearch) -> Result<SearchResults> {
+        let _permit = self.0.snapshots.routing.waits.admit_search()?;
         let search = Arc::new(search);
         let epoch = self.0.snapshots.get_migration_epoch();
         let first_attempt = self.0.searcher.run_search(&search);

@@ -5,11 +5,12 @@ mod rules;
 
 use std::sync::Arc;
 
+use futures::StreamExt;
 use sealdex_transport::tls::TlsIdentity;
 
 use super::gateways::Gateways;
 use super::*;
-use crate::ownership::OwnerTable;
+use crate::ownership::{MAX_SEARCHES_IN_OUTAGE, OwnerTable};
 use crate::snapshot::LocalShards;
 
 /// Divides the leaves at `leaf_depth` among `clients`, which must have distinct certificates. A
@@ -54,6 +55,33 @@ async fn each_leaf_but_the_first_is_served_by_exactly_its_two_owners() {
         let owners = clients[0].0.snapshots.list_owners(&view.run);
         assert_eq!(BTreeSet::from_iter(owners), BTreeSet::from_iter(holders));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_few_searches_are_retried_while_no_gateway_serves_a_run() {
+    let (servers, writer) = start_cluster(1).await;
+    import_documents(&writer, create_corpus(100)).await;
+    merge_runs(&writer, 2).await;
+    let files = Gateways::new();
+    let client = files.start_peer(create_config(&servers), "gateway").await;
+    force_partitioning(std::slice::from_ref(&client), 2).await;
+    assert!(client.can_search() && !client.is_waiting_for_owners());
+
+    let snapshots = &client.0.snapshots;
+    snapshots.set_local_shards(LocalShards::new(4, |_| false));
+    wait_until(async || snapshots.routing.waits.admit_search().unwrap().is_some()).await;
+    assert!(!client.can_search() && client.is_waiting_for_owners());
+    // These stand for the searches that are being retried.
+    let _permits = [(); MAX_SEARCHES_IN_OUTAGE].map(|()| snapshots.routing.waits.admit_search());
+    let mut results = client.search_many([create_search("all")]).unwrap();
+    let results = [client.search(create_search("all")).await, results.next().await.unwrap()];
+    for error in results.map(|result| result.err().unwrap().to_string()) {
+        assert!(error.contains("no gateway has served a part of the index"), "{error}");
+    }
+
+    force_partitioning(std::slice::from_ref(&client), 2).await;
+    wait_until(async || client.can_search() && !client.is_waiting_for_owners()).await;
+    assert_eq!(search_ids(&client, "all").await.len(), 100);
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::ownership::HolderRank;
+use crate::ownership::get_slot_index;
 use crate::tests::key_rotation::finish_rotation;
 
 const DOCUMENT_COUNT: usize = 600;
@@ -143,15 +143,14 @@ async fn survivors_load_the_runs_of_both_owners_with_or_without_a_majority() {
     let (_fleet, mut gateways) = Fleet::start(5, 1).await;
     let snapshots = &gateways[0].0.snapshots;
     let foreign = snapshots.get_cached_catalog().runs.iter().find(|view| !view.is_local()).cloned();
-    let mut owners = snapshots.rank_holders(&foreign.unwrap().run);
-    owners.retain(|&(rank, _)| rank != HolderRank::ServingPeer);
-    gateways.retain(|gateway| owners.iter().all(|&(_, key)| key != gateway.get_fingerprint()));
+    let table = snapshots.routing.get_table().unwrap();
+    let index = get_slot_index(foreign.unwrap().run.shard, table.count_slots());
+    gateways.retain(|gateway| table.iter_owners(index).all(|key| key != gateway.get_fingerprint()));
     assert_eq!(gateways.len(), 3);
     search_during(&gateways, true, wait_for_division(&gateways)).await;
 
     gateways.truncate(1);
     gateways[0].put_document(create_document("d1", "all half1")).await.unwrap();
-    wait_until(async || !gateways[0].can_search()).await;
     let holds_all = async || !get_index_status(&gateways[0]).await.partitioned;
     search_during(&gateways, true, wait_until(holds_all)).await;
     assert_eq!(get_index_status(&gateways[0]).await.owner_count, 3);
