@@ -39,7 +39,7 @@ impl Servers {
             let latest = BTreeSet::from_iter(join_all(probes).await.into_iter().flatten());
             let unreachable = &latest & &silent;
             silent = latest;
-            if !unreachable.is_empty() {
+            if !unreachable.is_empty() && reaches_majority(&membership, &silent) {
                 let requests =
                     assign_segments(&membership, &catalog, version, &unreachable).into_values();
                 join_all(requests.map(|(member, ids)| self.send_request(member, ids))).await;
@@ -58,6 +58,15 @@ impl Servers {
         );
         matches!(call.await, Ok(_) | Err(CallError::Server(_)))
     }
+}
+
+/// Whether a client can serve without the `silent` servers. Only then do copies help it, and they
+/// spread over at least half of the servers.
+fn reaches_majority(membership: &Membership, silent: &BTreeSet<u16>) -> bool {
+    let voters = membership.members.iter().filter(|member| member.state.is_current());
+    let reached =
+        voters.clone().filter(|member| !member.is_down && !silent.contains(&member.id.number));
+    2 * reached.count() > voters.count()
 }
 
 /// Returns, by server number, who should hold the segments that have only `unreachable` replicas, or
