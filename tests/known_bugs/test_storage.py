@@ -155,6 +155,21 @@ def test_search_resumes_when_only_the_gateway_lost_a_replica_group(start_cluster
     check_behavior(is_served, "every search failed for 40 s")
 
 
+def test_gateway_that_reaches_one_server_has_no_segment_copied_to_it(start_cluster):
+    cluster = start_cluster(7, settings=SMALL_SEGMENTS)
+    with ServerRelays(cluster) as relays:
+        cluster.import_documents(build_documents(2000))
+        target = min(
+            cluster.servers, key=lambda item: len(cluster.list_files("segment", 0, [item]))
+        )
+        relays.block_links(
+            cluster.gateway, [item for item in cluster.servers if item is not target]
+        )
+        paths = cluster.list_files("segment", 0, [target])
+        has_copied = wait_until(lambda: cluster.list_files("segment", 0, [target]) - paths, 15)
+    check_behavior(not has_copied, "the server copied segments for a gateway without a majority")
+
+
 def test_gateway_that_reaches_a_majority_and_its_leader_serves(cluster):
     with ServerRelays(cluster) as relays:
         cluster.put_document("memo", "lease")
