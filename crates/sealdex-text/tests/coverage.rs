@@ -1,8 +1,9 @@
 //! What holds and rules cover beside their frozen meanings, and what new ones may not have.
 
 use sealdex_text::query::{
-    DocumentText, ExtraSteps, Grammar, Query, check_denied_keyword, check_storable_forms,
-    join_arguments, parse_hold_coverage, parse_query, parse_rule_coverage, spell_denied_keyword,
+    DocumentText, ExtraSteps, Grammar, Query, check_and_compare_grammars, check_denied_keyword,
+    check_storable_forms, join_arguments, may_have_lost_symbols, parse_denied_keyword,
+    parse_hold_coverage, parse_query, parse_rule_coverage, spell_denied_keyword,
 };
 use sealdex_text::term::{CUT_MARK, Field, HAS_TEXT};
 use sealdex_text::{Analyzer, PART_SEPARATOR, normalize_keyword};
@@ -113,4 +114,46 @@ fn a_word_at_a_cut_counts_only_if_no_occurrence_has_the_neighbor() {
         let text = format!("{text}{PART_SEPARATOR}{CUT_MARK} {passage} {CUT_MARK}");
         assert_eq!(matches_text(&query, &text), expected, "{text}");
     }
+}
+
+/// The checks of a new rule skip parses. Their results must be those of comparing whole coverages.
+#[test]
+fn shortcuts_of_a_new_rule_equal_their_definitions() {
+    let parts = [
+        "matter:1001",
+        "Client:Acme™",
+        "co2",
+        "CO₂",
+        "falcontm",
+        "Project Falcon",
+        "subject:Sale",
+        "cc:ann@a.example",
+        "has:ocr",
+        "Year:2018..2021",
+        "\"Force Majeure\"",
+        "İstanbul",
+        "1½",
+        "x2y3",
+    ];
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (first, second) in parts.iter().flat_map(|first| parts.map(|second| (first, second))) {
+        let joined = [" ", ", ", " OR ", " or ", " w/5 ", "|"]
+            .map(|separator| format!("{first}{separator}{second}"));
+        for typed in joined.into_iter().chain([format!(" {first} ")]) {
+            let Ok(hides_more) = check_and_compare_grammars(&typed) else { continue };
+            let (stored, normalized) = (spell_denied_keyword(&typed), normalize_keyword(&typed));
+            let is_equivalent = parse_rule_coverage(typed.trim(), Grammar::V6)
+                == parse_rule_coverage(&normalized, Grammar::V6);
+            assert_eq!(stored, if is_equivalent { &normalized } else { typed.trim() });
+            let [earlier, later] =
+                [Grammar::V4, Grammar::V5].map(|grammar| parse_denied_keyword(&stored, grammar));
+            assert_eq!(hides_more, earlier != later, "{typed}");
+            let [lost, kept] =
+                [Grammar::V5, Grammar::V6].map(|grammar| parse_rule_coverage(&stored, grammar));
+            assert_eq!(may_have_lost_symbols(&stored), lost != kept, "{typed}");
+            outcomes.extend([is_equivalent, hides_more, lost != kept].into_iter().enumerate());
+        }
+    }
+    assert_eq!(outcomes.len(), 6, "{outcomes:?}");
+    assert!(check_denied_keyword("a NOT ").is_err());
 }

@@ -6,11 +6,12 @@ use std::time::SystemTime;
 use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall};
 use sealdex_client::{KeywordSet, Tombstone};
 use sealdex_text::query::Grammar;
+use sealdex_text::query::may_have_lost_symbols;
 use serde::{Deserialize, Serialize};
 
 use super::api_key::{Salt, SecretHash, derive_api_key, generate_api_key, hash_secret};
 use super::person::Person;
-use super::rule::{RuleGrammar, may_have_lost_symbols, normalize_rule, normalize_single_keywords};
+use super::rule::{RuleGrammar, normalize_rule, normalize_single_keywords};
 use crate::error::ApiError;
 use crate::limits::MAX_NAME_BYTES;
 

@@ -1,11 +1,10 @@
 //! Validates the keywords of API keys, groups and walls, and returns their stored form.
 
-use sealdex_client::KeywordSet;
 use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
 use sealdex_text::normalize_keyword;
 use sealdex_text::query::{
-    Grammar, Query, check_denied_keyword, parse_denied_keyword, parse_required_keyword,
-    parse_rule_coverage, spell_denied_keyword,
+    Grammar, Query, check_and_compare_grammars, may_have_lost_symbols, parse_denied_keyword,
+    parse_required_keyword, spell_denied_keyword,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,11 +36,6 @@ impl From<RuleGrammar> for Grammar {
     }
 }
 
-/// Whether the stored `keyword` hides more in a rule that does not record that it keeps its symbols.
-pub(super) fn may_have_lost_symbols(keyword: &str) -> bool {
-    parse_rule_coverage(keyword, Grammar::V5) != parse_rule_coverage(keyword, Grammar::V6)
-}
-
 /// Normalizes `require` and `deny` in place, and returns the grammar to store with them.
 pub(super) fn normalize_rule(
     require: &mut [String],
@@ -60,18 +54,18 @@ pub(super) fn normalize_rule(
         return Err(ApiError::invalid_input(format!("{keyword:?} is in both require and deny")));
     }
     check_range_terms(deny)?;
-    KeywordSet::from_denied(&typed, Grammar::V6)?;
-    let result = typed.iter().try_for_each(|keyword| check_denied_keyword(keyword));
-    result.map_err(|error| ApiError::invalid_input(format!("deny {error}")))?;
+    let mut needs_grammar = false;
+    for keyword in &typed {
+        let result = check_and_compare_grammars(keyword);
+        needs_grammar |=
+            result.map_err(|error| ApiError::invalid_input(format!("deny {error}")))?;
+    }
     for (keyword, typed) in deny.iter_mut().zip(&typed) {
         *keyword = spell_denied_keyword(typed);
         if keyword.len() > MAX_KEYWORD_BYTES {
             return Err(ApiError::too_large("a keyword in deny", MAX_KEYWORD_BYTES));
         }
     }
-    let needs_grammar = deny.iter().any(|keyword| {
-        parse_denied_keyword(keyword, Grammar::V4) != parse_denied_keyword(keyword, Grammar::V5)
-    });
     Ok(RuleGrammar {
         grammar: needs_grammar.then_some(Grammar::V5),
         keeps_symbols: deny.iter().any(|keyword| may_have_lost_symbols(keyword)),

@@ -39,25 +39,52 @@ pub fn parse_hold_coverage(query: &str, grammar: Grammar) -> Result<Query, Query
 pub fn parse_rule_coverage(keyword: &str, grammar: Grammar) -> Result<Vec<Query>, RuleError> {
     let mut queries = IndexSet::from_iter(parse_denied_keyword(keyword, grammar)?);
     let dialect = Dialect::Coverage(grammar);
-    let list_queries = |keyword: &str| list_denied_queries(keyword, dialect).unwrap_or_default();
     // A rule's own readings are those of the normalized keyword, but a search reads the typed one.
-    let searched = list_queries(keyword).into_iter().chain(parse_typed_keyword(keyword, dialect));
+    let readings = list_denied_queries(keyword, dialect).unwrap_or_default();
+    let searched = readings.into_iter().chain(parse_typed_keyword(keyword, dialect));
     searched.for_each(|query| add_alternatives(&mut queries, query));
     let mut spellings = Vec::from_iter(separate_symbols(keyword));
-    if grammar != Grammar::V6 && normalize_keyword(keyword) == keyword {
-        spellings.extend(list_symbol_spellings(keyword));
+    if grammar != Grammar::V6 {
+        spellings.extend(list_lost_spellings(keyword));
     }
-    // A label has its symbols normalized, so only text differs in these spellings.
-    let texts = spellings.iter().flat_map(|spelling| list_queries(spelling));
-    let texts = texts.filter(|query| query.has_leaf(Query::depends_on_analysis));
-    texts.for_each(|query| add_alternatives(&mut queries, query));
+    add_symbol_spellings(&mut queries, &spellings, dialect);
     Ok(Vec::from_iter(queries))
 }
 
-/// Returns the form in which to store the denied `keyword`: normalized, unless that would hide less.
+/// Whether the stored `keyword` hides more in [`Grammar::V5`] than in [`Grammar::V6`], which differ
+/// only in the spellings with lost symbols. Most keywords have none, and are not parsed.
+pub fn may_have_lost_symbols(keyword: &str) -> bool {
+    let spellings = list_lost_spellings(keyword);
+    !spellings.is_empty()
+        && parse_rule_coverage(keyword, Grammar::V6).is_ok_and(|queries| {
+            let (kept_count, mut queries) = (queries.len(), IndexSet::from_iter(queries));
+            add_symbol_spellings(&mut queries, &spellings, Dialect::Coverage(Grammar::V5));
+            queries.len() > kept_count
+        })
+}
+
+fn list_lost_spellings(keyword: &str) -> Vec<String> {
+    if normalize_keyword(keyword) == keyword { list_symbol_spellings(keyword) } else { Vec::new() }
+}
+
+/// A label has its symbols normalized, so only text differs in these `spellings`.
+fn add_symbol_spellings(queries: &mut IndexSet<Query>, spellings: &[String], dialect: Dialect) {
+    let texts =
+        spellings.iter().flat_map(|next| list_denied_queries(next, dialect).unwrap_or_default());
+    let texts = texts.filter(|query| query.has_leaf(Query::depends_on_analysis));
+    texts.for_each(|query| add_alternatives(queries, query));
+}
+
+/// Returns the form in which to store the denied `keyword`, which
+/// [`check_denied_keyword`](super::check_denied_keyword) has accepted: normalized, unless that would hide less.
 pub fn spell_denied_keyword(keyword: &str) -> String {
     let (typed, normalized) = (keyword.trim(), normalize_keyword(keyword));
+    // All other parts of the coverage come from the normalized keyword.
+    let parse_typed_parts = |keyword: &str| {
+        (parse_typed_keyword(keyword, Dialect::Coverage(Grammar::V6)), separate_symbols(keyword))
+    };
     let is_equivalent = typed == normalized
+        || parse_typed_parts(typed) == parse_typed_parts(&normalized)
         || parse_rule_coverage(typed, Grammar::V6) == parse_rule_coverage(&normalized, Grammar::V6);
     if is_equivalent { normalized.into_owned() } else { typed.to_owned() }
 }

@@ -47,7 +47,9 @@ mod word_operators;
 pub use arguments::{check_query_argument, join_arguments, read_spaced_name};
 pub use check::{Check, Condition, DocumentText, PartMatches};
 pub use correction::Correction;
-pub use coverage::{parse_hold_coverage, parse_rule_coverage, spell_denied_keyword};
+pub use coverage::{
+    may_have_lost_symbols, parse_hold_coverage, parse_rule_coverage, spell_denied_keyword,
+};
 pub use error::{AmbiguityKind, QueryError, SyntaxProblem};
 pub use excerpt::{Excerpter, format_opening};
 pub use existence::is_file_field;
@@ -62,7 +64,10 @@ pub use parser::{
 pub use pattern::Pattern;
 pub use proximity::{PART_DISTANCE, Span};
 pub use repetition::{NestedProximityError, RepetitionError};
-pub use rule::{RuleError, check_denied_keyword, parse_denied_keyword, parse_required_keyword};
+pub use rule::{
+    RuleError, check_and_compare_grammars, check_denied_keyword, parse_denied_keyword,
+    parse_required_keyword,
+};
 pub use stemming::Stemming;
 pub use steps::{ExtraSteps, StepBudget};
 pub use tree::Query;

@@ -55,13 +55,15 @@ pub fn check_foreign_operators(query: &str) -> Result<(), QueryError> {
 /// as `"lease~"`, `*:*` and `amt:-5..5` do, or if a search refuses what the stored grammar accepts.
 pub fn check_storable_forms(query: &str) -> Result<(), QueryError> {
     let search = Dialect::from_stemming(Stemming::default());
-    if parse_in_dialect(query, Dialect::Frozen(Grammar::default())).is_ok() {
-        parse_in_dialect(query, search)?;
+    let whole = parse_in_dialect(query, search);
+    if whole.is_err() && parse_in_dialect(query, Dialect::Frozen(Grammar::default())).is_ok() {
+        return whole.map(drop);
     }
     let lexemes = read_lexemes(query, Syntax::Current).unwrap_or_default();
     for Lexeme { span, .. } in lexemes.into_iter().filter(|next| next.kind == LexemeKind::Operand) {
         let operand = &query[span.clone()];
-        let searched = parse_in_dialect(operand, search);
+        let searched =
+            if operand == query { whole.clone() } else { parse_in_dialect(operand, search) };
         if searched.is_ok() && parse_in_dialect(operand, Dialect::Storable) != searched {
             return Err(SyntaxProblem::SearchOnlyForm.locate_in(query, span));
         }

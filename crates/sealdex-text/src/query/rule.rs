@@ -91,14 +91,24 @@ pub enum RuleError {
 /// Returns the queries for the documents that `keyword` hid in the releases of `grammar`: those of its
 /// readings, and those with any label, address or date that it names.
 pub fn parse_denied_keyword(keyword: &str, grammar: Grammar) -> Result<Vec<Query>, RuleError> {
-    // A later grammar hides no less, also where it takes a label for a field.
     let mut queries = list_denied_queries(keyword, Dialect::Frozen(Grammar::V4))?;
+    add_later_readings(&mut queries, keyword, grammar)?;
+    Ok(queries.into_iter().collect())
+}
+
+/// Adds to the `queries` of [`Grammar::V4`], because `grammar` hides no less, also where it takes a
+/// label for a field.
+fn add_later_readings(
+    queries: &mut IndexSet<Query>,
+    keyword: &str,
+    grammar: Grammar,
+) -> Result<(), RuleError> {
     if grammar.has_mail_fields() {
         for query in list_denied_queries(keyword, Dialect::Frozen(grammar))? {
-            add_alternatives(&mut queries, query);
+            add_alternatives(queries, query);
         }
     }
-    Ok(queries.into_iter().collect())
+    Ok(())
 }
 
 pub(super) fn list_denied_queries(
@@ -236,14 +246,32 @@ fn is_label_with_operator_word(keyword: &str) -> bool {
 
 /// Refuses a new denied `keyword`, as typed, unless it hides each term that it names.
 pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
+    check_and_compare_grammars(keyword).map(drop)
+}
+
+/// Like [`check_denied_keyword`], and returns whether `keyword` hides more in the current grammar than
+/// in [`Grammar::V4`].
+pub fn check_and_compare_grammars(keyword: &str) -> Result<bool, RuleError> {
+    // Trimming would make a word of the operator in `a NOT `.
+    if has_narrowing_operator(keyword) {
+        return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
+    }
     let keyword = keyword.trim();
+    let mut hidden = list_denied_queries(keyword, Dialect::Frozen(Grammar::V4))?;
+    let earlier_count = hidden.len();
+    add_later_readings(&mut hidden, keyword, Grammar::default())?;
+    let hides_more = hidden.len() > earlier_count;
+    check_hidden_terms(keyword, hidden).map(|()| hides_more)
+}
+
+/// `hidden` has the queries of the trimmed `keyword`.
+fn check_hidden_terms(keyword: &str, mut hidden: IndexSet<Query>) -> Result<(), RuleError> {
     let normalized = &*normalize_keyword(keyword);
     let grammar = Grammar::default();
-    let mut hidden = IndexSet::<_>::from_iter(parse_denied_keyword(keyword, grammar)?);
     if let Some(error) = hidden.iter().find_map(|query| query.check_proximity_depth().err()) {
         return Err(RuleError::NestedProximity { keyword: keyword.to_owned(), error });
     }
-    for spelling in [keyword, normalized] {
+    for spelling in [keyword].into_iter().chain((normalized != keyword).then_some(normalized)) {
         let keyword = keyword.to_owned();
         match check_storable_forms(spelling) {
             Ok(()) => {}
