@@ -65,6 +65,8 @@ pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(500);
 pub const READ_TIMEOUT: Duration = Duration::from_secs(150);
 /// How often a half-closed connection with a pending read is checked for a reset.
 pub const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How often that connection, or one with a pipelined request, is sent a byte that would cause a reset.
+pub const DISCONNECT_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The time in which the weight of a user's past requests falls by a factor of e.
 pub const USAGE_DECAY_PERIOD: Duration = Duration::from_secs(10);
 /// One user's puts, deletes and batches in progress.

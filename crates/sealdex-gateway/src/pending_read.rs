@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 
+use axum::http::Version;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::{ApiError, ErrorCode};
@@ -15,6 +16,7 @@ use crate::limits::READ_TIMEOUT;
 pub(crate) struct PendingRead {
     is_running: AtomicBool,
     is_abandoned: AtomicBool,
+    accepts_interim_responses: AtomicBool,
 }
 
 impl PendingRead {
@@ -28,6 +30,15 @@ impl PendingRead {
 
     pub fn mark_abandoned(&self) {
         self.is_abandoned.store(true, Relaxed);
+    }
+
+    /// Call this with the `version` of each request.
+    pub fn set_http_version(&self, version: Version) {
+        self.accepts_interim_responses.store(version == Version::HTTP_11, Relaxed);
+    }
+
+    pub fn accepts_interim_responses(&self) -> bool {
+        self.accepts_interim_responses.load(Relaxed)
     }
 
     /// Polls `handler`, whose request arrived at `start_time`, for as long as it is awaited.

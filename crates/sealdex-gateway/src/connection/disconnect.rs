@@ -1,8 +1,8 @@
 //! Detects that the client of a pending read has closed its connection.
 //!
-//! The end of the input does not show that: the client may have closed only its sending half. So the
-//! first bytes of the response, which are always the same, are sent early. A socket that is closed
-//! before or without reading them answers with a reset.
+//! The end of the input does not show that: the client may have closed only its sending half, or its
+//! close may wait behind a pipelined request. A closed socket answers any byte with a reset. So while
+//! input is unread, single bytes of an interim response are sent, whose start is that of every response.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -11,15 +11,16 @@ use std::task::{Context, Poll, ready};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Interval, interval};
+use tokio::time::{Instant, Interval, interval};
 
 use super::arrival::is_closed_by_peer;
-use crate::limits::DISCONNECT_POLL_INTERVAL;
+use crate::limits::{DISCONNECT_POLL_INTERVAL, DISCONNECT_PROBE_INTERVAL, READ_TIMEOUT};
 use crate::pending_read::PendingRead;
 
-/// The first byte is sent at any unread input, behind which a close may wait in the client's buffer.
-/// The client may read that byte, so the second is reserved for the end of the input.
-const RESPONSE_PREFIX: &[u8; 2] = b"HT";
+/// A client of HTTP/1.1 must accept any number of these (RFC 9110, section 15.2).
+const INTERIM_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+/// The bytes of it that also begin a final response of either version.
+const SHARED_PREFIX_BYTES: usize = "HTTP/1.".len();
 /// Output is discarded instead of failing, so that an update behind an abandoned read still applies.
 const MAX_DISCARDED_BYTES: usize = 64 << 10;
 
@@ -29,14 +30,24 @@ pub(super) struct MonitoredStream<'a, S> {
     read: &'a PendingRead,
     /// Set from the first unread input until the response.
     reset_timer: Option<Interval>,
-    /// The bytes of the prefix that are sent ahead of the response.
+    /// The bytes of an unfinished [`INTERIM_RESPONSE`] that are sent.
     sent_bytes: usize,
+    /// When the last of those was, and whether the input had ended by then.
+    last_probe: Option<(Instant, bool)>,
     discarded_bytes: usize,
 }
 
 impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
     pub fn new(stream: &'a mut S, socket: &'a Mutex<TcpStream>, read: &'a PendingRead) -> Self {
-        Self { stream, socket, read, reset_timer: None, sent_bytes: 0, discarded_bytes: 0 }
+        Self {
+            stream,
+            socket,
+            read,
+            reset_timer: None,
+            sent_bytes: 0,
+            last_probe: None,
+            discarded_bytes: 0,
+        }
     }
 
     /// Returns `Ready` once the client is gone.
@@ -50,10 +61,26 @@ impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
             }
         };
         loop {
-            let length = 1 + usize::from(is_closed_by_peer(&self.socket.lock()));
-            if self.sent_bytes < length {
-                let bytes = &RESPONSE_PREFIX[self.sent_bytes..length];
-                self.sent_bytes += ready!(Pin::new(&mut *self.stream).poll_write(context, bytes))?;
+            let is_closed = is_closed_by_peer(&self.socket.lock());
+            let has_input = |context: &mut Context| {
+                self.socket.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])).is_ready()
+            };
+            // Without interim responses, the intervals double, so that the shared prefix lasts for half of
+            // the read's timeout.
+            let probe_interval = match self.read.accepts_interim_responses() {
+                true => DISCONNECT_PROBE_INTERVAL,
+                false => READ_TIMEOUT / (1 << (SHARED_PREFIX_BYTES + 1 - self.sent_bytes)),
+            };
+            let is_due = self.last_probe.is_none_or(|(time, was_closed)| {
+                is_closed != was_closed || time.elapsed() >= probe_interval && has_input(context)
+            });
+            if is_due
+                && (self.sent_bytes < SHARED_PREFIX_BYTES || self.read.accepts_interim_responses())
+            {
+                let byte = &INTERIM_RESPONSE[self.sent_bytes..=self.sent_bytes];
+                self.sent_bytes += ready!(Pin::new(&mut *self.stream).poll_write(context, byte))?;
+                self.sent_bytes %= INTERIM_RESPONSE.len();
+                self.last_probe = Some((Instant::now(), is_closed));
             }
             ready!(Pin::new(&mut *self.stream).poll_flush(context))?;
             if self.socket.lock().take_error()?.is_some() {
@@ -88,10 +115,17 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<'_, S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.reset_timer = None;
-        if self.sent_bytes > 0 {
-            debug_assert!(slices[0].starts_with(RESPONSE_PREFIX));
-            return Poll::Ready(Ok(std::mem::take(&mut self.sent_bytes)));
+        (self.reset_timer, self.last_probe) = (None, None);
+        while self.sent_bytes > SHARED_PREFIX_BYTES && !self.read.is_abandoned() {
+            let rest = &INTERIM_RESPONSE[self.sent_bytes..];
+            match ready!(Pin::new(&mut *self.stream).poll_write(context, rest))? {
+                0 => return Poll::Ready(Ok(0)),
+                length => self.sent_bytes = (self.sent_bytes + length) % INTERIM_RESPONSE.len(),
+            }
+        }
+        if let sent_bytes @ 1..=SHARED_PREFIX_BYTES = std::mem::take(&mut self.sent_bytes) {
+            debug_assert!(slices[0].starts_with(&INTERIM_RESPONSE[..sent_bytes]));
+            return Poll::Ready(Ok(sent_bytes));
         }
         if self.read.is_abandoned() && self.discarded_bytes < MAX_DISCARDED_BYTES {
             let length = slices.iter().map(|slice| slice.len()).sum();

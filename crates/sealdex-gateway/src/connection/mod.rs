@@ -141,6 +141,7 @@ impl Connection {
         monitor: &ConnectionMonitor,
         read: &Arc<PendingRead>,
     ) -> Result<Response, Infallible> {
+        read.set_http_version(request.version());
         let request = request.map(SharedBody::new);
         let body = request.body().clone();
         // A read would send `100 Continue` for a body that was refused.

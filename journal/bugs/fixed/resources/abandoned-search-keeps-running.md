@@ -11,7 +11,7 @@ The search's permit was released, so one user could start any number of these.
 A run yields before each check of a record above 256 KiB.
 
 **A second cause** showed when I measured the fix with a query of 10 KB. The gateway detects a close by sending the reply's first byte once input is pending, which a closed socket answers with a reset.
-The unread rest of a body counted as such input. The client read that byte, closed later without a reset, and its search ran to its end. A [second byte](../../open/pipelined-request-hides-disconnect.md) is now sent once the client has closed its sending half.
+The unread rest of a body counted as such input. The client read that byte, closed later without a reset, and its search ran to its end. A [second byte](pipelined-request-hides-disconnect.md) is now sent once the client has closed its sending half.
 
 **What remains.** In a run, the current pattern is finished for the current record, or for the occurrences that were read from a segment. That takes one of a fixed number of threads.
 
