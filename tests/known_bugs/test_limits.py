@@ -2,12 +2,14 @@
 
 import base64
 import contextlib
+import csv
 import functools
 import io
 import json
 import os
 import random
 import re
+import socket
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +22,7 @@ from harness import (
     MIB,
     SMALL_SEGMENTS,
     check_behavior,
+    encode_lines,
     known_bug,
     update_gateway_settings,
     wait_until,
@@ -389,7 +392,61 @@ def test_abandoned_search_stops_within_a_long_text(start_cluster, options):
     assert abandon_search(start_cluster, **options) < 8
 
 
-@known_bug("pipelined-request-hides-disconnect")
 def test_search_stops_when_a_client_reads_and_closes_behind_a_large_request(start_cluster):
     cpu_seconds = abandon_search(start_cluster, pipelined_bytes=16 * MIB)
     check_behavior(cpu_seconds < 2, f"the search used {cpu_seconds} CPU seconds after the close")
+
+
+@pytest.mark.parametrize("version", ["1.0", "1.1"])
+def test_client_that_half_closes_gets_the_reply_to_a_slow_search(cluster, version):
+    body = json.dumps({"query": "lease"})
+    head = f"POST /v1/search HTTP/{version}\r\nHost: gateway\r\nContent-Length: {len(body)}\r\n"
+    head += f"Authorization: Bearer {cluster.api_key}\r\n\r\n"
+    cluster.put_document("memo", "lease")
+    servers = [psutil.Process(server["pid"]) for server in cluster.servers]
+    # The search waits for its barrier until these bytes have probed the client.
+    probe = b"HTTP/1.1 " if version == "1.1" else b"HT"
+    with open_connection(cluster.gateway) as connection, connection.makefile("rb") as reader:
+        for server in servers:
+            server.suspend()
+        connection.sendall((head + body).encode())
+        connection.shutdown(socket.SHUT_WR)
+        reply = reader.read(len(probe))
+        for server in servers:
+            server.resume()
+        reply += reader.read()
+    interim = rb"(HTTP/1\.1 100 Continue\r\n\r\n)*" if version == "1.1" else b""
+    assert re.fullmatch(interim + rb"HTTP/%s (200|503) .*\}" % version.encode(), reply, re.DOTALL)
+
+
+def test_concurrent_saves_through_two_gateways_keep_the_limit_of_saved_matches(start_cluster):
+    cluster = start_cluster(1, 2)
+
+    def save_search(index):
+        body = {"query": "lease", "max_matches": 100_000}
+        path = f"/v1/saved-searches/{index}"
+        return cluster.get_status_code("PUT", path, body, gateway_index=index % 2)
+
+    with ThreadPoolExecutor(24) as executor:
+        statuses = sorted(executor.map(save_search, range(24)))
+    check_behavior(statuses == [200] * 10 + [413] * 14, statuses)
+    assert len(cluster.request_json("GET", "/v1/saved-searches")["saved_searches"]) == 10
+
+
+def test_atomic_import_above_the_share_of_its_user_gets_413(start_cluster):
+    cluster = start_cluster(1, settings={"memory_budget_bytes": 128 * MIB})
+    lines = encode_lines({"id": str(index), "text": "lease " * 200_000} for index in range(4))
+    status = cluster.get_status_code("POST", "/v1/import?atomic=true", lines)
+    check_behavior(status == 413, status)
+
+
+def test_manifest_above_its_buffer_has_every_label_in_the_order_of_the_ids(start_cluster):
+    cluster = start_cluster(1)
+    labels = {
+        f"{index:02}": [f"n{index}:{part:y<240}" for part in range(400)] for index in range(60)
+    }
+    cluster.import_documents({"id": key, "keywords": ["all", *labels[key]]} for key in labels)
+    response = cluster.send_request("POST", "/v1/export-by-query", {"query": "all"})
+    manifest = zipfile.ZipFile(io.BytesIO(response.content)).read("manifest.csv")
+    rows = csv.DictReader(io.StringIO(manifest.decode("utf-8-sig")))
+    assert [(row["id"], row["keywords"].split("\n")[1:]) for row in rows] == list(labels.items())

@@ -3,6 +3,7 @@
 use rand::seq::SliceRandom;
 use sealdex_transport::Lane;
 
+use crate::memory::{MEMORY_PER_RECORD_BYTE, RecordCharge};
 use crate::ownership::{TestedVersion, test_versions};
 use crate::read::TailLookup;
 use crate::record::relation::IS_DELETED;
@@ -42,6 +43,9 @@ impl Client {
             for (index, is_passed) in results.into_iter().enumerate() {
                 let Some((run, ordinal)) = versions[index].location else { continue };
                 let read_decision = async {
+                    let record_bytes = run.estimate_record_bytes(cluster, ordinal).await?;
+                    let _memory =
+                        RecordCharge::reserve(MEMORY_PER_RECORD_BYTE * record_bytes).await?;
                     restriction.decide_access(&run.read_record(cluster, ordinal, Lane::Bulk).await?)
                 };
                 let is_allowed = is_passed

@@ -12,8 +12,9 @@ use sealdex_transport::Lane;
 
 use crate::cluster::{Cluster, Layouts, SessionGuard, run_concurrently};
 use crate::document::validate_id;
+use crate::memory::{LookupMemory, MEMORY_PER_RECORD_BYTE, RecordCharge};
+use crate::record::Record;
 use crate::record::relation::IS_DELETED;
-use crate::record::{MAX_RECORD_EXPANSION, Record};
 use crate::snapshot::CatalogView;
 use crate::{BodyKind, Client, Restriction, Result, StoredAnalysis};
 
@@ -45,6 +46,7 @@ pub struct StoredDocument {
     pub(crate) layouts: Layouts,
     /// Keeps the content readable if the document came from a scan.
     _scan: Option<Arc<SessionGuard>>,
+    _memory: RecordCharge,
 }
 
 impl StoredDocument {
@@ -61,6 +63,11 @@ impl StoredDocument {
     /// Like [`Self::compute_version_hash`], but no change of labels changes it.
     pub fn compute_body_hash(&self) -> [u8; 16] {
         self.record.compute_body_hash()
+    }
+
+    /// Returns about how much memory this holds.
+    pub fn estimate_memory(&self) -> usize {
+        MEMORY_PER_RECORD_BYTE * self.record.0.len()
     }
 
     /// Whether this version matches `query`.
@@ -118,6 +125,7 @@ impl StoredDocument {
             layouts,
             record,
             _scan: None,
+            _memory: RecordCharge::default(),
         }
     }
 }
@@ -163,16 +171,18 @@ impl Client {
         let cluster = &self.0.cluster;
         let hashes =
             Vec::from_iter(ids.iter().map(|id| cluster.keys.hash_document_id(id.as_ref())));
-        let decode_record = |record| {
-            let document = StoredDocument::decode(cluster, record);
+        let decode_record = |record, _memory| {
+            let document = StoredDocument { _memory, ..StoredDocument::decode(cluster, record) };
             // A merge may have moved the content since the snapshot's catalog.
             let extents = document.record.get_content_extents();
             let missing =
                 extents.iter_objects().find(|object| !document.layouts.contains_key(object));
             missing.map_or(Ok(document), |object| Err(Rejection::ObjectMissing(object).into()))
         };
-        let read_documents =
-            || async { self.read_records(&hashes).await?.into_iter().map(decode_record).collect() };
+        let read_documents = || async {
+            let (records, charge) = self.read_records(&hashes).await?;
+            records.into_iter().map(|record| decode_record(record, charge.clone())).collect()
+        };
         self.0.snapshots.retry_read(read_documents).await
     }
 
@@ -201,24 +211,36 @@ impl Client {
             let mut sizes =
                 HashMap::from_iter(records.iter().map(|(hash, record)| (*hash, record.0.len())));
             for (hash, (run, ordinal)) in catalog.find_live_documents(cluster, sealed).await? {
-                let stored_bytes = run.load_table(cluster).await?.get_location(ordinal).length;
-                sizes.insert(hash, MAX_RECORD_EXPANSION * stored_bytes as usize);
+                sizes.insert(hash, run.estimate_record_bytes(cluster, ordinal).await?);
             }
             Ok(sizes)
         };
         self.0.snapshots.retry_read(measure).await
     }
 
-    /// Returns the records that `hashes` have in a new snapshot.
-    async fn read_records(&self, hashes: &[DocumentHash]) -> Result<Vec<Record>> {
+    /// Returns the records that `hashes` have in a new snapshot, and the memory for decoding them.
+    async fn read_records(&self, hashes: &[DocumentHash]) -> Result<(Vec<Record>, RecordCharge)> {
         let cluster = &self.0.cluster;
-        let TailLookup { catalog, records, sealed, .. } = self.search_tail(hashes).await?;
-        let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
-        let live = catalog.find_live_documents(cluster, sealed).await?;
-        let reads =
-            live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
-        records.extend(run_concurrently(64, reads.collect()).await?);
-        Ok(records)
+        cluster.log.run_read_barrier().await?;
+        let mut memory = LookupMemory::default();
+        loop {
+            memory.reserve_missing().await?;
+            let TailLookup { catalog, records, sealed, .. } =
+                self.search_cached_tail(hashes).await?;
+            let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
+            let live = catalog.find_live_documents(cluster, sealed).await?;
+            let mut byte_count: usize = records.iter().map(|record| record.0.len()).sum();
+            for &(run, ordinal) in live.values() {
+                byte_count += run.estimate_record_bytes(cluster, ordinal).await?;
+            }
+            if memory.try_cover(MEMORY_PER_RECORD_BYTE * byte_count) {
+                let reads = live
+                    .into_values()
+                    .map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
+                records.extend(run_concurrently(64, reads.collect()).await?);
+                return Ok((records, memory.into_charge()));
+            }
+        }
     }
 
     pub(crate) async fn search_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {

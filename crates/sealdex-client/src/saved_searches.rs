@@ -16,8 +16,12 @@ use crate::limits::{
     MAX_CLUSTER_SEEN_MATCHES, MAX_OWNER_SEEN_MATCHES, MAX_SAVED_NAME_BYTES, MAX_SAVED_QUERY_BYTES,
     MAX_SAVED_SEARCHES, MAX_SEEN_MATCHES,
 };
+use crate::memory::RecordCharge;
 use crate::snapshot::{Row, RowView};
 use crate::{Attempt, Client, Error, Result, SearchRequest};
+
+/// A match's digest in each copy of an update, and its ID while the search is saved.
+const MEMORY_PER_WRITTEN_MATCH: usize = 128;
 
 /// A keyed hash of a match's ID and of the duplicate key of its file.
 pub type MatchDigest = [u8; 8];
@@ -172,9 +176,12 @@ impl Client {
         check_limit("name", name.name.len(), MAX_SAVED_NAME_BYTES)?;
         check_limit("query", query.len(), MAX_SAVED_QUERY_BYTES)?;
         check_limit("max_matches", max_matches as usize, MAX_SEEN_MATCHES)?;
+        // This spares the search. Only the check in the write is atomic.
         let (view, own_name) = (self.load_current_rows().await?, name.clone());
         run_blocking(usize::MAX, move || own_name.check_quotas(&view, max_matches as usize))
             .await??;
+        let _memory =
+            RecordCharge::reserve(MEMORY_PER_WRITTEN_MATCH * max_matches as usize).await?;
         let operation = if includes_family { "save search with families" } else { "save search" };
         let digest = attempt.hash_request(&codec::encode(&(operation, &name, &query, max_matches)));
         let search = SavedSearch {
@@ -194,15 +201,20 @@ impl Client {
             return Err(Error::from_input("query", reason));
         }
         let (own_name, own_search) = (name.clone(), search.clone());
-        let list_rows = move |view: &RowView| match own_name
-            .get_search(view)
-            .filter(|old| old.query == own_search.query && old.includes_family == includes_family)
-        {
-            Some(old) => own_name
-                .build_rows(&SavedSearch { max_matches, ..old }, own_name.list_digests(view)),
-            None => own_name.build_rows(&own_search, digests.clone()),
+        let list_rows = move |view: &RowView| {
+            own_name.check_quotas(view, max_matches as usize)?;
+            let is_same = |old: &SavedSearch| {
+                old.query == own_search.query && old.includes_family == includes_family
+            };
+            Ok(match own_name.get_search(view).filter(is_same) {
+                Some(old) => own_name
+                    .build_rows(&SavedSearch { max_matches, ..old }, own_name.list_digests(view)),
+                None => own_name.build_rows(&own_search, digests.clone()),
+            })
         };
-        self.write_rows(attempt, digest, list_rows).await?;
+        // No search has this key, because each of theirs begins with an owner.
+        let quota_key = RowKind::SeenMatches.build_key(&[]);
+        self.write_rows_in_turn(attempt, digest, quota_key, list_rows).await?;
         Ok(self.get_saved_search(&name).await?.map_or(search, |(stored, _)| stored))
     }
 
@@ -251,6 +263,10 @@ impl Client {
         attempt: &Attempt,
     ) -> Result<()> {
         let digest = attempt.hash_request(&codec::encode(&("mark seen", &name, &digests)));
+        let max_matches =
+            name.get_search(&self.load_current_rows().await?).map_or(0, |old| old.max_matches);
+        let _memory =
+            RecordCharge::reserve(MEMORY_PER_WRITTEN_MATCH * max_matches as usize).await?;
         let list_rows = move |view: &RowView| {
             let search =
                 name.get_search(view).map(|old| SavedSearch { seen_at: time.clone(), ..old });

@@ -118,6 +118,11 @@ impl Format {
             || expands_attachments && self.may_be_message()
     }
 
+    /// A member of a mailbox may begin with its envelope line.
+    pub(super) fn is_mime_message(self) -> bool {
+        matches!(self, Self::Email | Self::EmailOrMbox | Self::Mbox)
+    }
+
     pub(super) fn may_be_message(self) -> bool {
         matches!(self, Self::Email | Self::EmailOrMbox | Self::Compound)
     }

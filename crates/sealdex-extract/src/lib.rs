@@ -106,6 +106,12 @@ pub fn read_message_headers(
     result.err().and_then(|error| error.describe_interruption()).map_or(Ok(headers), Err)
 }
 
+/// Returns what [`read_message_headers`] does for a file with `bytes`, if that needs no parser process.
+pub fn read_plain_headers(bytes: &[u8], file_name: &str) -> Option<MessageHeaders> {
+    let headers = mail::plain_headers::match_plain_headers(bytes)?;
+    Format::detect(bytes, file_name).is_mime_message().then_some(headers)
+}
+
 /// Whether the file with `bytes` is a text that needs no parser process.
 pub fn is_plain_text(bytes: &[u8], file_name: &str) -> bool {
     Format::detect(bytes, file_name) == Format::Text

@@ -231,10 +231,10 @@ async fn run_handler(
     // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
     if endpoint.class.is_read() {
         let response = run_read(context, endpoint, request).await?;
-        let (head, body) = response.into_parts();
-        return Ok(Response::from_parts(head, charge_body(body, context.permit.take()).await?));
+        return charge_response(context, response).await;
     }
-    if !request.method().is_safe() && !endpoint.path.starts_with("/v1/documents/") {
+    let is_safe = request.method().is_safe();
+    if !is_safe && !endpoint.path.starts_with("/v1/documents/") {
         conditions::refuse_condition(request.headers())?;
     }
     // The handlers of a put and a delete decide when to run the barrier.
@@ -246,7 +246,13 @@ async fn run_handler(
     if result.as_ref().is_err_and(|error| !error.is_retryable()) {
         context.get_attempt().discard_unstarted_job().await;
     }
-    result
+    // The reply to a change must not fail after that has applied.
+    if is_safe { charge_response(context, result?).await } else { result }
+}
+
+async fn charge_response(context: &mut RequestContext, response: Response) -> HandlerResult {
+    let (head, body) = response.into_parts();
+    Ok(Response::from_parts(head, charge_body(body, context.permit.take()).await?))
 }
 
 /// Runs a request that may change something. Its attempt checks the caller in each commit of documents.
@@ -260,7 +266,7 @@ async fn run_change(
         let (client, attempt) = (context.state.client.clone(), context.get_attempt().clone());
         request = request.map(|body| check_access_at_end(body, client, attempt));
     }
-    let result = (endpoint.handler)(context, request).await;
+    let result = call_handler(context, endpoint, request).await;
     // A request without a commit, such as a dry run, is a read of a state that may follow those
     // checks. An admin's request can have had other effects.
     let may_have_applied = endpoint.permission == Permission::Admin
@@ -269,6 +275,16 @@ async fn run_change(
             matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Internal)
         });
     if may_have_applied { result } else { context.check_not_revoked().and(result) }
+}
+
+/// Every stored record that the handler reads is charged to its user.
+fn call_handler<'a>(
+    context: &'a mut RequestContext,
+    endpoint: &Endpoint,
+    request: Request,
+) -> impl Future<Output = HandlerResult> + use<'a> {
+    let account = context.get_permit().get_memory_account().clone();
+    account.run_request((endpoint.handler)(context, request))
 }
 
 /// Fails if the body of `request`, which its handler would ignore, has a field.
@@ -296,13 +312,13 @@ async fn run_read(
     request: Request,
 ) -> HandlerResult {
     if context.caller.kind == CallerKind::BuiltInKey {
-        let result = (endpoint.handler)(context, request).await;
+        let result = call_handler(context, endpoint, request).await;
         return context.refresh_caller().and(result);
     }
     let (head, mut body) = request.into_parts();
     context.retained_json = Some(Bytes::new());
     loop {
-        let result = (endpoint.handler)(context, Request::from_parts(head.clone(), body)).await;
+        let result = call_handler(context, endpoint, Request::from_parts(head.clone(), body)).await;
         if !context.refresh_caller()? {
             return result;
         }

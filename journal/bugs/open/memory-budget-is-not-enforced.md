@@ -50,7 +50,8 @@ With a budget of 128 MiB, the gateway's peak for the two texts fell from 212 and
 The files are the same: 378 segments, those of the tests in `sealdex-scheme/tests/segment` and that of the second text, had equal hashes before and after. The hashes covered the resident index before its salted encryption, and not the summary.
 
 **What remains.** A document that is stored already is built whole, by whichever gateway seals or merges it. It can come from a restore, a reindexing, an earlier release or a gateway with a larger budget.
-Charges also stay estimates: at the least budget the peak is up to twice the budget. A backup holds the records of the largest run, each gateway holds what others have put into the tail, and a parser, which is another process, may take 4 GiB.
+Charges also stay estimates: at the least budget the peak is up to twice the budget. A backup holds the records of the largest run, and is charged at most an eighth of its user's share for them. Each gateway holds what others have put into the tail, and a parser, which is another process, may take 4 GiB.
+The [records that requests read](../../decisions/resources/record-memory.md) are charged now, but for those of one request at a time.
 
 - Refusing such a document in a restore would make a backup unrestorable, and refusing its seal would stop all updates.
 - A run without a segment would move its words into the memory of every gateway for good.

@@ -7,6 +7,8 @@ use sealdex_scheme::keys::LookupKeys;
 
 use super::matches::{Candidate, Matches};
 use crate::cluster::SessionGuard;
+use crate::memory::MEMORY_PER_RECORD_BYTE;
+use crate::record::MAX_RECORD_EXPANSION;
 use crate::{Error, Result};
 
 /// One match of a search, in the version that matched.
@@ -52,6 +54,12 @@ impl MatchedVersion {
             Some(run) => run.get_table().get_location(ordinal).length as usize,
             None => self.matches.tail[ordinal as usize].record.0.len(),
         }
+    }
+
+    /// Returns an upper bound of [`StoredDocument::estimate_memory`](crate::StoredDocument::estimate_memory)
+    /// for this version.
+    pub fn estimate_memory(&self) -> usize {
+        MEMORY_PER_RECORD_BYTE * MAX_RECORD_EXPANSION * self.count_record_bytes()
     }
 
     /// Returns the document's ID.

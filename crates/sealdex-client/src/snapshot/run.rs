@@ -29,7 +29,7 @@ use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable, TableKeystreams};
 use super::table_store::TableStore;
 use crate::cluster::{Cluster, Extents, run_blocking};
-use crate::record::Record;
+use crate::record::{MAX_RECORD_EXPANSION, Record};
 use crate::{Error, Result};
 
 /// The number of runs that one caller loads at once.
@@ -388,6 +388,7 @@ impl RunView {
             let key_epoch = self.descriptor.get_key_epoch();
             return RunIndex::from_segment(&cluster, &self.table_store, &self.run, key_epoch).await;
         }
+        let _memory = self.table_store.reserve_index_build(self.descriptor.pair_count).await;
         let records = self.read_records_on(&cluster, Lane::Large).await?;
         let records = records.into_iter().map(|(hashed, _)| hashed.record).collect();
         run_blocking(usize::MAX, move || RunIndex::from_records(&cluster.keys, records)).await
@@ -535,6 +536,16 @@ impl RunView {
         let mut bytes = self.read_data(cluster, offset, location.length.into(), lane).await?;
         let format = self.descriptor.format;
         run_blocking(bytes.len(), move || format.split_record(&mut bytes)).await?
+    }
+
+    /// Returns an upper bound of the size of the record at `ordinal`, without reading it.
+    pub async fn estimate_record_bytes(
+        &self,
+        cluster: &Arc<Cluster>,
+        ordinal: u32,
+    ) -> Result<usize> {
+        Ok(MAX_RECORD_EXPANSION
+            * self.load_table(cluster).await?.get_location(ordinal).length as usize)
     }
 
     /// Returns the offset in the data from which record locations count.

@@ -12,19 +12,23 @@ use bytes::Bytes;
 use memmap2::Mmap;
 use sealdex_disk::TemporaryFile;
 use sealdex_transport::runtimes::get_bulk_runtime;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use super::disk_cache::{CacheKey, DiskCache, MIN_CACHED_BYTES};
 use crate::Result;
 use crate::cluster::{Cluster, run_blocking};
 
 const PERMIT_BYTES: usize = 4096;
+/// The peak of indexing a run without a segment, if each of its pairs has another keyword.
+const BUILD_BYTES_PER_PAIR: usize = 256;
 
 pub(crate) struct TableStore {
     /// Where this client writes temporary files.
     pub directory: PathBuf,
     pub max_resident_bytes: usize,
     memory: Arc<Semaphore>,
+    /// The builds of indexes in memory, which together take at most half of `max_resident_bytes` more.
+    build_memory: Semaphore,
     file_bytes: Arc<AtomicU64>,
     cache: Option<Arc<DiskCache>>,
     #[cfg(test)]
@@ -68,10 +72,23 @@ impl Drop for MappedTable {
     }
 }
 
+fn count_build_permits(max_resident_bytes: usize) -> usize {
+    (max_resident_bytes / 2 / PERMIT_BYTES).clamp(1, u32::MAX as usize)
+}
+
 impl TableStore {
+    /// Waits for the memory to index `pair_count` pairs, or until no other build runs.
+    pub(super) async fn reserve_index_build(&self, pair_count: u64) -> SemaphorePermit<'_> {
+        let permit_count =
+            (pair_count as usize).saturating_mul(BUILD_BYTES_PER_PAIR) / PERMIT_BYTES;
+        let permit_count = permit_count.min(count_build_permits(self.max_resident_bytes)) as u32;
+        self.build_memory.acquire_many(permit_count).await.expect("it is never closed")
+    }
+
     /// Without a `data_directory`, nothing is kept across a restart.
     pub fn new(data_directory: Option<PathBuf>, max_resident_bytes: usize) -> Self {
         Self {
+            build_memory: Semaphore::new(count_build_permits(max_resident_bytes)),
             cache: data_directory
                 .as_ref()
                 .map(|parent| Arc::new(DiskCache { directory: parent.join("index-cache") })),

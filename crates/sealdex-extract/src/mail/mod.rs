@@ -12,6 +12,7 @@ pub(super) mod identity;
 pub(super) mod mime;
 pub(super) mod outlook;
 pub(super) mod own_headers;
+pub(super) mod plain_headers;
 pub(super) mod series;
 
 use std::borrow::Cow;
@@ -46,10 +47,7 @@ pub(super) fn read_own_headers(input: impl Read, format: Format) -> Option<Messa
             input.take(MAX_FILE_BYTES).read_to_end(&mut bytes).ok()?;
             outlook::read_own_headers(&bytes)
         }
-        // A member of a mailbox may begin with its envelope line.
-        Format::Email | Format::EmailOrMbox | Format::Mbox => {
-            own_headers::read_mime_headers(input, strip_emlx_framing)
-        }
+        _ if format.is_mime_message() => own_headers::read_mime_headers(input, strip_emlx_framing),
         _ => None,
     }
 }

@@ -168,6 +168,7 @@ impl RequestPermit {
     pub fn reserve_memory(&mut self, total_bytes: usize) -> Result<(), ApiError> {
         if total_bytes > self.reservation.get_bytes().max(MAX_UNRESERVED_BYTES) {
             self.reservation.try_resize(total_bytes)?;
+            self.reservation.retain_until_request_ends();
         }
         Ok(())
     }

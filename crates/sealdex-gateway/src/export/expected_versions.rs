@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use sealdex_api::DuplicateGroup;
 use sealdex_client::{Client, MatchedVersion};
 
+use super::read_window::ReadWindow;
 use crate::conditions::format_etag;
 use crate::error::{ApiError, ErrorCode};
 
@@ -31,7 +32,7 @@ impl ExpectedVersions<'_> {
     /// expected ones.
     pub async fn check_versions(
         &self,
-        client: &Client,
+        (client, window): (&Client, &ReadWindow),
         versions: &[(String, MatchedVersion)],
         omitted_ids: &HashSet<String>,
     ) -> Result<(), ApiError> {
@@ -47,7 +48,7 @@ impl ExpectedVersions<'_> {
         let mut indexes = Vec::from_iter(0..versions.len());
         indexes.shuffle(&mut rand::rng());
         stream::iter(indexes)
-            .map(|index| self.check_version(client, &versions[index]))
+            .map(|index| self.check_version((client, window), &versions[index]))
             .buffer_unordered(MAX_CONCURRENT_READS)
             .try_collect()
             .await
@@ -55,9 +56,10 @@ impl ExpectedVersions<'_> {
 
     async fn check_version(
         &self,
-        client: &Client,
+        (client, window): (&Client, &ReadWindow),
         (id, version): &(String, MatchedVersion),
     ) -> Result<(), ApiError> {
+        let _memory = window.acquire_bytes(version.estimate_memory()).await;
         let actual = format_etag(&client.read_version(version).await?.get_version());
         match self.0.get(id).is_none_or(|expected| *expected == actual) {
             true => Ok(()),

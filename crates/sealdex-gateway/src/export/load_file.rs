@@ -3,6 +3,7 @@
 //! It goes to another party, so it has no ID, label or warning that the request does not name.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 
 use indexmap::IndexSet;
 use sealdex_api::{CUSTODIAN_FIELD, ConcordanceOptions, DuplicateGroup};
@@ -11,6 +12,7 @@ use sealdex_extract::MessageHeaders;
 use sealdex_text::fields::{parse_field_name, split_field_label};
 
 use super::mailboxes::join_mailboxes;
+use super::row_spool::{RowSpool, SpooledRange};
 use crate::error::ApiError;
 use crate::request::UTF8_BOM;
 
@@ -43,6 +45,7 @@ pub(crate) struct LoadFile {
     first_number: usize,
     fields: IndexSet<String>,
     rows: BTreeMap<usize, Row>,
+    spool: RowSpool,
 }
 
 struct Row {
@@ -52,11 +55,11 @@ struct Row {
     /// The encoded cell of the date.
     date: String,
     /// The encoded cells from `FROM` to `SUBJECT`.
-    headers: String,
+    headers: SpooledRange,
     /// Without headers of its own, an attachment has those of its message.
     has_own_headers: bool,
     /// The encoded cells after those.
-    metadata: String,
+    metadata: SpooledRange,
 }
 
 /// Where a document with content is in the archive.
@@ -71,7 +74,7 @@ pub(crate) fn build_sort_key(id: &str) -> String {
 }
 
 impl LoadFile {
-    pub fn new(options: &ConcordanceOptions) -> Result<Self, ApiError> {
+    pub fn new(options: &ConcordanceOptions, spool: RowSpool) -> Result<Self, ApiError> {
         let prefix = options.bates_prefix.clone();
         if !prefix.starts_with(|first: char| first.is_ascii_alphanumeric())
             || prefix.contains(|next: char| !next.is_ascii_alphanumeric() && !"-_".contains(next))
@@ -95,7 +98,7 @@ impl LoadFile {
         };
         let fields = options.fields.iter().map(parse_field).collect::<Result<_, _>>()?;
         let first_number = options.bates_start.unwrap_or(1) as usize;
-        Ok(Self { prefix, first_number, fields, rows: BTreeMap::new() })
+        Ok(Self { prefix, first_number, fields, rows: BTreeMap::new(), spool })
     }
 
     /// Gives `document` the number of the row at `index`. Returns `None` if it has no content. `copies` are
@@ -106,7 +109,7 @@ impl LoadFile {
         document: &StoredDocument,
         headers: Option<MessageHeaders>,
         copies: Option<&DuplicateGroup>,
-    ) -> Option<DocumentPaths> {
+    ) -> io::Result<Option<DocumentPaths>> {
         let number = self.format_number(index);
         // The name of a member begins with that of its container.
         let name = match &document.kind {
@@ -136,38 +139,51 @@ impl LoadFile {
             parent_id: role.and_then(|role| role.get_parent_id(id)).map(Into::into),
             date: encode_cells([document.date.map(|date| date.to_string()).unwrap_or_default()]),
             has_own_headers: headers.is_some(),
-            headers: encode_cells(
-                headers.map_or_else(|| format_search_fields(document), format_headers),
-            ),
-            metadata: encode_cells(cells.into_iter().chain(named)),
+            headers: self.spool.append_bytes(
+                encode_cells(
+                    headers.map_or_else(|| format_search_fields(document), format_headers),
+                )
+                .as_bytes(),
+            )?,
+            metadata: self
+                .spool
+                .append_bytes(encode_cells(cells.into_iter().chain(named)).as_bytes())?,
         };
         self.rows.insert(index, row);
-        paths
+        Ok(paths)
     }
 
     /// A family's range has only its documents in this file.
-    pub fn into_bytes(self) -> Vec<u8> {
+    pub fn into_lines(mut self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+        let rows = std::mem::take(&mut self.rows);
         let (mut indexes, mut family_ranges) = (HashMap::new(), HashMap::new());
-        for (&index, row) in &self.rows {
+        for (&index, row) in &rows {
             if let Some(family_id) = &row.family_id {
                 indexes.insert(&row.id, index);
                 family_ranges.entry(family_id).or_insert((index, index)).1 = index;
             }
         }
+        let references = Vec::from_iter(rows.iter().map(|(&index, row)| {
+            let family_range = row.family_id.as_ref().map(|id| family_ranges[id]);
+            (index, family_range, row.parent_id.as_ref().and_then(|id| indexes.get(id).copied()))
+        }));
         let names = COLUMNS.into_iter().chain(self.fields.iter().map(String::as_str));
-        let mut bytes = UTF8_BOM.to_vec();
-        bytes.extend((encode_cells(names.map(str::to_uppercase)) + "\r\n").bytes());
-        for (&index, row) in &self.rows {
-            let (first, last) = row.family_id.as_ref().map(|id| family_ranges[id]).unzip();
-            let parent = row.parent_id.as_ref().and_then(|id| indexes.get(id).copied());
+        let header =
+            [UTF8_BOM, encode_cells(names.map(str::to_uppercase)).as_bytes(), b"\r\n"].concat();
+        let lines = references.into_iter().map(move |(index, family_range, parent)| {
+            let (row, (first, last)) = (&rows[&index], family_range.unzip());
             let numbers = [Some(index), Some(index), first, last, parent]
                 .map(|index| index.map(|index| self.format_number(index)).unwrap_or_default());
             let message =
-                parent.filter(|_| !row.has_own_headers).map_or(row, |index| &self.rows[&index]);
-            let cells = [&encode_cells(numbers), &row.date, &message.headers, &row.metadata];
-            bytes.extend((cells.map(String::as_str).join("\u{14}") + "\r\n").bytes());
-        }
-        bytes
+                parent.filter(|_| !row.has_own_headers).map_or(row, |index| &rows[&index]);
+            let mut line = [&encode_cells(numbers), &row.date, ""].join("\u{14}").into_bytes();
+            self.spool.read_range(&message.headers, &mut line)?;
+            line.push(0x14);
+            self.spool.read_range(&row.metadata, &mut line)?;
+            line.extend(b"\r\n");
+            Ok(line)
+        });
+        std::iter::once(Ok(header)).chain(lines)
     }
 
     fn format_number(&self, index: usize) -> String {

@@ -1,11 +1,13 @@
 //! The CSV file that describes an exported archive, and the paths in that archive.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 
 use sealdex_api::{CUSTODIAN_FIELD, DuplicateGroup, escape_formulas};
 use sealdex_client::{BodyKind, StoredDocument};
 
 use super::load_file::list_field_values;
+use super::row_spool::{RowSpool, SpooledRange};
 use crate::request::UTF8_BOM;
 
 const COLUMNS: [&str; 11] = [
@@ -28,14 +30,15 @@ const IN_MEMORY: &str = "a Vec accepts every write";
 
 pub(crate) struct Manifest {
     /// The encoded lines, by their index.
-    rows: BTreeMap<usize, Vec<u8>>,
+    rows: BTreeMap<usize, SpooledRange>,
+    spool: RowSpool,
     /// By the ID of the exported copy. `None` unless the export is deduplicated.
     groups: Option<HashMap<String, DuplicateGroup>>,
 }
 
 impl Manifest {
-    pub fn new(groups: Option<HashMap<String, DuplicateGroup>>) -> Self {
-        Self { rows: BTreeMap::new(), groups }
+    pub fn new(groups: Option<HashMap<String, DuplicateGroup>>, spool: RowSpool) -> Self {
+        Self { rows: BTreeMap::new(), spool, groups }
     }
 
     /// Returns the path for the content, if there is one. `document` is `None` for a match that
@@ -45,11 +48,11 @@ impl Manifest {
         index: usize,
         id: &str,
         document: Option<&StoredDocument>,
-    ) -> Option<String> {
+    ) -> io::Result<Option<String>> {
         let Some(document) = document else {
             let warning = "not exported: it was hidden from the caller during the export";
-            self.write_row(index, [id, "", "", "", "", "", "", "", warning, "", ""], None);
-            return None;
+            self.write_row(index, [id, "", "", "", "", "", "", "", warning, "", ""], None)?;
+            return Ok(None);
         };
         let (name, media_type) = match &document.kind {
             BodyKind::Empty => ("", ""),
@@ -78,16 +81,20 @@ impl Manifest {
                 family_role.and_then(|role| role.get_parent_id(id)).unwrap_or_default(),
             ],
             Some(document),
-        );
-        path
+        )?;
+        Ok(path)
     }
 
-    pub fn into_bytes(self) -> Vec<u8> {
+    pub fn into_lines(self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
         let added_columns = self.groups.iter().flat_map(|_| DUPLICATE_COLUMNS);
         // Without a BOM, Excel assumes the system's legacy encoding.
-        let mut bytes = [UTF8_BOM, &encode_row(COLUMNS.into_iter().chain(added_columns))].concat();
-        bytes.extend(self.rows.into_values().flatten());
-        bytes
+        let header = [UTF8_BOM, &encode_row(COLUMNS.into_iter().chain(added_columns))].concat();
+        let mut spool = self.spool;
+        let rows = self.rows.into_values().map(move |range| {
+            let mut line = Vec::new();
+            spool.read_range(&range, &mut line).map(|()| line)
+        });
+        std::iter::once(Ok(header)).chain(rows)
     }
 
     fn write_row(
@@ -95,7 +102,7 @@ impl Manifest {
         index: usize,
         cells: [&str; COLUMNS.len()],
         document: Option<&StoredDocument>,
-    ) {
+    ) -> io::Result<()> {
         let added_cells = self.groups.as_ref().map(|groups| match groups.get(cells[0]) {
             Some(group) => [group.duplicate_ids.join("\n"), group.custodians.join("\n")],
             None => {
@@ -105,7 +112,8 @@ impl Manifest {
             }
         });
         let cells = cells.into_iter().chain(added_cells.iter().flatten().map(String::as_str));
-        self.rows.insert(index, encode_row(cells.map(escape_formulas)));
+        self.rows.insert(index, self.spool.append_bytes(&encode_row(cells.map(escape_formulas)))?);
+        Ok(())
     }
 }
 
@@ -135,11 +143,12 @@ mod tests {
     fn no_separator_exposes_a_formula() {
         for separator in [',', ';', '\t', '|', ' ', '\n', '\r'] {
             for formula in ["=1+1", "+1+1", "-1+1", "@SUM(1)", " =1+1", "\"=1+1", "- 1"] {
-                let mut manifest = Manifest::new(None);
-                manifest.add_row(0, &format!("{formula}{separator}a{separator}{formula}"), None);
-                for cell in
-                    String::from_utf8(manifest.into_bytes()).unwrap().split([separator, '\n'])
-                {
+                let mut manifest = Manifest::new(None, RowSpool::new(&std::env::temp_dir()));
+                manifest
+                    .add_row(0, &format!("{formula}{separator}a{separator}{formula}"), None)
+                    .unwrap();
+                let bytes = manifest.into_lines().flat_map(Result::unwrap).collect();
+                for cell in String::from_utf8(bytes).unwrap().split([separator, '\n']) {
                     let cell = cell.trim_start_matches([' ', '"']);
                     assert!(cell == "-" || !cell.starts_with(['=', '+', '-', '@']), "{cell:?}");
                 }

@@ -2,16 +2,17 @@
 
 use std::path::PathBuf;
 
-use futures::{StreamExt, TryStreamExt};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use sealdex_client::{BodyKind, Error, StoredDocument};
-use sealdex_extract::{MessageHeaders, read_message_headers};
+use sealdex_extract::{MessageHeaders, read_message_headers, read_plain_headers};
 use tokio_util::io::ReaderStream;
 
-use super::scan::{ContentStream, start_content_read};
+use super::scan::{ContentStream, MAX_PREFETCHED_CONTENT_BYTES, start_content_read};
 use crate::admission::{RequestClass, UserShare};
 use crate::context::GatewayState;
 use crate::error::{ApiError, ErrorCode};
-use crate::extraction::parsing::{estimate_parser_memory, spool_content};
+use crate::extraction::parsing::{estimate_parser_memory, spool_bytes, spool_content};
 use crate::reservation::resize_reservation;
 
 const MESSAGE_MEDIA_TYPES: [&str; 2] = ["message/rfc822", "application/vnd.ms-outlook"];
@@ -30,12 +31,25 @@ pub(crate) async fn read_content_and_headers(
         }
         _ => return Ok((start_content_read(&state.client, document), None)),
     };
+    let mut small_content = None;
+    if document.content_length <= MAX_PREFETCHED_CONTENT_BYTES {
+        let chunks: Vec<_> = state.client.read_content(document).try_collect().await?;
+        let content = Bytes::from(chunks.concat());
+        if let Some(headers) = read_plain_headers(&content, &name) {
+            return Ok((stream::iter([Ok(content)]).boxed(), Some(headers)));
+        }
+        small_content = Some(content);
+    }
     let account = user.get_memory_account();
     let memory_bytes = estimate_parser_memory(document.content_length as usize);
     let mut reservation = account.try_reserve(0)?;
     resize_reservation(&mut reservation, memory_bytes.min(account.get_max_bytes() / 16)).await?;
-    let spool =
-        spool_content(state, document, |_| {}).await.map_err(ApiError::from_spool_error)??;
+    let spool = match small_content {
+        Some(content) => spool_bytes(state, content).await?,
+        None => {
+            spool_content(state, document, |_| {}).await.map_err(ApiError::from_spool_error)??
+        }
+    };
     let (path, options) = (PathBuf::from(spool.path()), state.extract_options.clone());
     let read_headers = move || read_message_headers(&path, &name, &options);
     let headers = user.run_in_slot(RequestClass::Extraction, read_headers).await?;

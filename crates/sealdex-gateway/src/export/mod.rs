@@ -6,5 +6,7 @@ pub(crate) mod load_file;
 mod mailboxes;
 pub(crate) mod manifest;
 pub(crate) mod message_headers;
+pub(crate) mod read_window;
+pub(crate) mod row_spool;
 pub(crate) mod scan;
 pub(crate) mod withheld;

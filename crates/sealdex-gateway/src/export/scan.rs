@@ -3,16 +3,19 @@
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use sealdex_client::{Client, EntrySource, Error, MemoryAccount, SettingsSnapshot, StoredDocument};
-use tokio::sync::mpsc;
+use sealdex_client::{
+    Client, EntrySource, Error, MemoryAccount, MemoryReservation, SettingsSnapshot, StoredDocument,
+};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::read_window::ReadWindow;
 use crate::admission::RequestPermit;
 use crate::error::ApiError;
 use crate::limits::MAX_CONTENT_READ_MEMORY_BYTES;
 
 /// Contents up to this size are read ahead, so that their round trips overlap.
-const MAX_PREFETCHED_CONTENT_BYTES: u64 = 1 << 20;
+pub(super) const MAX_PREFETCHED_CONTENT_BYTES: u64 = 1 << 20;
 const MAX_PREFETCHED_DOCUMENTS: usize = 64;
 
 pub(crate) type ContentStream = BoxStream<'static, Result<Bytes, Error>>;
@@ -20,15 +23,15 @@ pub(crate) type ContentStream = BoxStream<'static, Result<Bytes, Error>>;
 /// A scan that runs in its own task. A slow HTTP client therefore pauses it only between two
 /// reads, never within one, where it would run into a timeout.
 pub(crate) struct DocumentScan<T> {
-    documents: mpsc::Receiver<(StoredDocument, Option<T>)>,
+    documents: mpsc::Receiver<((StoredDocument, Option<T>), OwnedSemaphorePermit)>,
     task: AbortOnDropHandle<Result<(), Error>>,
 }
 
 /// What a [`DocumentScan`] may hold.
-#[derive(Clone, Copy)]
 pub(crate) struct ScanMemory {
     prefetch_count: usize,
     pub byte_count: usize,
+    _records: Option<MemoryReservation>,
 }
 
 impl ScanMemory {
@@ -41,7 +44,18 @@ impl ScanMemory {
             client.estimate_scan_memory() + prefetched_bytes + MAX_CONTENT_READ_MEMORY_BYTES;
         // A small budget allows fewer scans at once, but must never make a backup impossible.
         // An eighth is half of what remains beside a user who holds its whole share.
-        Self { prefetch_count, byte_count: byte_count.min(max_bytes / 8) }
+        Self { prefetch_count, byte_count: byte_count.min(max_bytes / 8), _records: None }
+    }
+
+    /// Charges a scan to `permit`. That charge is clamped, so a scan is also refused if its records
+    /// and those of the user's other scans exceed the user's share.
+    pub fn reserve(client: &Client, permit: &mut RequestPermit) -> Result<Self, ApiError> {
+        let memory = Self::estimate(client, permit.get_memory_account());
+        permit.reserve_memory(memory.byte_count)?;
+        let scans = permit.get_memory_account().get_scan_account();
+        let records =
+            scans.try_reserve(client.estimate_scan_memory().min(scans.get_max_bytes()))?;
+        Ok(Self { _records: Some(records), ..memory })
     }
 }
 
@@ -53,8 +67,7 @@ impl<T: Send + 'static> DocumentScan<T> {
         start_reads: impl FnMut(&Client, &StoredDocument) -> Option<T> + Send + 'static,
         permit: &mut RequestPermit,
     ) -> Result<(Self, (SettingsSnapshot, EntrySource)), ApiError> {
-        let memory = ScanMemory::estimate(&client, permit.get_memory_account());
-        permit.reserve_memory(memory.byte_count)?;
+        let memory = ScanMemory::reserve(&client, permit)?;
         let (settings, entries, scan) = client.open_scan().await?;
         Ok((Self::from_stream(client, scan, start_reads, memory), (settings, entries)))
     }
@@ -67,10 +80,13 @@ impl<T: Send + 'static> DocumentScan<T> {
         memory: ScanMemory,
     ) -> Self {
         let (sender, documents) = mpsc::channel(memory.prefetch_count);
+        let window = ReadWindow::new(memory.prefetch_count * MAX_PREFETCHED_CONTENT_BYTES as usize);
         let task = tokio::spawn(async move {
+            let _memory = memory;
             while let Some(document) = scan.try_next().await? {
+                let permit = window.acquire_bytes(document.estimate_memory()).await;
                 let reads = start_reads(&client, &document);
-                let _ = sender.send((document, reads)).await;
+                let _ = sender.send(((document, reads), permit)).await;
             }
             Ok(())
         });
@@ -79,7 +95,7 @@ impl<T: Send + 'static> DocumentScan<T> {
 
     /// Returns `None` only if the whole snapshot was read. Do not call it again after that.
     pub async fn next_document(&mut self) -> Result<Option<(StoredDocument, Option<T>)>, Error> {
-        let next = self.documents.recv().await;
+        let next = self.documents.recv().await.map(|(next, _permit)| next);
         if next.is_none() {
             (&mut self.task).await??;
         }

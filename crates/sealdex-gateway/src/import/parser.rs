@@ -98,6 +98,8 @@ pub(crate) struct ParallelParser<T> {
     reader: LineBlockReader,
     guard: Option<ImportGuard>,
     tasks: VecDeque<ParseTask<T>>,
+    /// A block whose memory was not free. It waits only once `tasks`, which hold some, are consumed.
+    parked_block: Option<LineBlock>,
     /// Follows the results of `tasks`, which may name an earlier line.
     read_error: Option<ApiError>,
     /// The IDs of the exported containers in the blocks so far.
@@ -124,6 +126,7 @@ impl<T: DocumentCollection> ParallelParser<T> {
             reader,
             guard,
             tasks: VecDeque::new(),
+            parked_block: None,
             read_error: None,
             container_ids: Vec::new(),
             has_source: false,
@@ -155,9 +158,16 @@ impl<T: DocumentCollection> ParallelParser<T> {
         let account = self.user.get_memory_account();
         let window_bytes = window_bytes.min(account.get_max_bytes() / 128);
         while self.tasks.iter().map(|task| task.input_bytes).sum::<usize>() < window_bytes
-            && let Some(mut block) = self.reader.read_block(account).await?
+            && let Some(mut block) = match self.parked_block.take() {
+                None => self.reader.read_block(account).await?,
+                parked => parked,
+            }
         {
             let memory_bytes = T::estimate_memory(&block);
+            if !self.tasks.is_empty() && block.reservation.try_resize(memory_bytes).is_err() {
+                self.parked_block = Some(block);
+                break;
+            }
             resize_reservation(&mut block.reservation, memory_bytes).await?;
             let state = self.state.clone();
             let user = self.user.clone();

@@ -10,7 +10,7 @@ use axum::extract::Request;
 use bytes::Bytes;
 use flate2::Compression;
 use flate2::write::DeflateEncoder;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rawzip::time::UtcDateTime;
@@ -28,6 +28,8 @@ use crate::export::expected_versions::ExpectedVersions;
 use crate::export::load_file::{LoadFile, build_sort_key};
 use crate::export::manifest::Manifest;
 use crate::export::message_headers::read_content_and_headers;
+use crate::export::read_window::ReadWindow;
+use crate::export::row_spool::RowSpool;
 use crate::export::scan::{ContentStream, start_content_read, start_text_read};
 use crate::export::withheld::check_withheld_labels;
 use crate::limits::MEMORY_PER_QUERY_REQUEST;
@@ -38,9 +40,11 @@ use crate::response::{BodyWriter, respond_with_body, stream_body};
 use crate::search::matches::{prepare_selection, select_idle_matches};
 
 const MAX_CONCURRENT_READS: usize = 16;
-/// A document's row in the manifest and its entry in the archive's directory.
+/// The part of [`MEMORY_PER_QUERY_REQUEST`] for the records that are read ahead.
+const READ_WINDOW_BYTES: usize = MEMORY_PER_QUERY_REQUEST / 4 * 3;
+/// The location of a document's row, and its entry in the archive's directory.
 const MEMORY_PER_DOCUMENT: usize = 1536;
-/// A production has a second entry and the mail fields, and sorts by a copy of the ID.
+/// A production has a second entry and the IDs of the family, and sorts by a copy of the ID.
 const PRODUCTION_MEMORY_FACTOR: usize = 3;
 /// 1980-01-01 and 2105-12-31, the range that both timestamps of a ZIP entry can hold.
 const MIN_ZIP_DAY: i32 = 3652;
@@ -80,7 +84,7 @@ impl ArchiveStream {
         &mut self,
         path: &str,
         date: Option<DocumentDate>,
-        mut content: ContentStream,
+        mut content: impl Stream<Item = Result<Bytes, ApiError>> + Unpin,
     ) -> Result<(), ApiError> {
         let (mut entry, config) = self
             .archive
@@ -102,6 +106,15 @@ impl ArchiveStream {
         Ok(())
     }
 
+    async fn write_lines(
+        &mut self,
+        path: &str,
+        lines: impl Iterator<Item = io::Result<Vec<u8>>>,
+    ) -> Result<(), ApiError> {
+        let lines = lines.map(|line| line.map(Bytes::from).map_err(ApiError::from_spool_error));
+        self.write_file(path, None, futures::stream::iter(lines)).await
+    }
+
     /// Reads all of `content` also without a `path`.
     async fn write_or_discard(
         &mut self,
@@ -110,7 +123,7 @@ impl ArchiveStream {
         content: ContentStream,
     ) -> Result<(), ApiError> {
         match path {
-            Some(path) => self.write_file(&path, date, content).await,
+            Some(path) => self.write_file(&path, date, content.err_into()).await,
             None => Ok(content.try_for_each(async |_| Ok(())).await?),
         }
     }
@@ -156,6 +169,12 @@ async fn list_versions(
         context.get_permit().reserve_memory(memory_bytes)?;
         versions.push((id, version));
     }
+    // A record above the window is read alone. A small budget must not make its export impossible.
+    let largest_bytes = versions.iter().map(|(_, version)| version.estimate_memory()).max();
+    let permit = context.get_permit();
+    let remaining_bytes = permit.get_memory_account().get_max_bytes().saturating_sub(memory_bytes);
+    let excess_bytes = largest_bytes.unwrap_or(0).saturating_sub(READ_WINDOW_BYTES);
+    permit.reserve_memory(memory_bytes + excess_bytes.min(remaining_bytes / 4))?;
     if let Some(id) = missing_ids.into_iter().flatten().next() {
         let message = format!("no match of the query has the ID {id:?}");
         return Err(ApiError::new(ErrorCode::NotFound, message));
@@ -188,6 +207,10 @@ async fn read_text(
     Ok(create_stream(readable.text.into()))
 }
 
+fn create_row_spool(state: &GatewayState) -> RowSpool {
+    RowSpool::new(state.prepare_spool_directory())
+}
+
 fn create_stream(bytes: Vec<u8>) -> ContentStream {
     futures::stream::iter([Ok(Bytes::from(bytes))]).boxed()
 }
@@ -201,7 +224,11 @@ pub(crate) async fn export_by_query(
 ) -> HandlerResult {
     let body: ExportByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
-    let load_file = body.concordance.as_ref().map(LoadFile::new).transpose()?;
+    let state = context.state.clone();
+    let load_file = body.concordance.as_ref();
+    let load_file =
+        load_file.map(|options| LoadFile::new(options, create_row_spool(&state))).transpose()?;
+    let window = ReadWindow::new(READ_WINDOW_BYTES);
     let versions = list_versions(context, &body).await?;
     let (mut groups, mut omitted_ids) = (HashMap::new(), HashSet::new());
     let expected = body.etags.as_ref().map(ExpectedVersions);
@@ -218,13 +245,17 @@ pub(crate) async fn export_by_query(
         groups.extend(found.into_iter().map(|group| (group.id.clone(), group)));
     }
     if let Some(expected) = &expected {
-        expected.check_versions(&context.state.client, &versions, &omitted_ids).await?;
+        expected.check_versions((&state.client, &window), &versions, &omitted_ids).await?;
     }
     let matches = plan_reads(versions, &omitted_ids);
-    let (state, user) = (context.state.clone(), context.get_user_share());
+    let user = context.get_user_share();
     let selection = Arc::new((context.state.clone(), context.caller.clone(), user.clone()));
     let is_production = load_file.is_some();
-    let reads = futures::stream::iter(matches).map(move |(row_index, id, version)| {
+    let admitted = futures::stream::iter(matches).then(move |read| {
+        let window = window.clone();
+        async move { (window.acquire_bytes(read.2.estimate_memory()).await, read) }
+    });
+    let reads = admitted.map(move |(memory, (row_index, id, version))| {
         let selection = selection.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
             let (state, caller, user) = &*selection;
@@ -239,26 +270,27 @@ pub(crate) async fn export_by_query(
             let is_allowed = restriction.allows_document(&document)?
                 && restriction.allows_document(current.as_ref().unwrap_or(&document))?;
             let (content, headers) = match (is_allowed, is_production) {
-                (false, _) => return Ok((row_index, id, None, None, None)),
+                (false, _) => return Ok((row_index, id, None, None, None, memory)),
                 (true, false) => (start_content_read(&state.client, &document), None),
                 (true, true) => read_content_and_headers(state, user, &document).await?,
             };
-            Ok::<_, ApiError>((row_index, id, Some(document), Some(content), headers))
+            Ok::<_, ApiError>((row_index, id, Some(document), Some(content), headers, memory))
         }))
     });
     let produce = async move |writer: BodyWriter| {
         let mut archive = ArchiveStream::new(writer);
-        let mut reads = reads.buffered(MAX_CONCURRENT_READS);
+        let mut reads = Box::pin(reads.buffered(MAX_CONCURRENT_READS));
         if let Some(mut load_file) = load_file {
             while let Some(read) = reads.next().await {
                 // The load file may not say which one is missing.
-                let (row_index, _, Some(document), Some(content), headers) = read?? else {
+                let (row_index, _, Some(document), Some(content), headers, _memory) = read?? else {
                     let message = "a match was hidden from the caller during the export; retry";
                     return Err(ApiError::new(ErrorCode::Unavailable, message));
                 };
                 let copies = groups.get(&document.id);
                 let paths = row_index
-                    .and_then(|index| load_file.add_row(index, &document, headers, copies));
+                    .map_or(Ok(None), |index| load_file.add_row(index, &document, headers, copies))
+                    .map_err(ApiError::from_spool_error)?;
                 if document.kind == BodyKind::Empty {
                     continue;
                 }
@@ -270,18 +302,21 @@ pub(crate) async fn export_by_query(
                 );
                 archive.write_or_discard(text_path, document.date, native.and(text)?).await?;
             }
-            archive.write_file(LOAD_FILE_NAME, None, create_stream(load_file.into_bytes())).await?;
+            archive.write_lines(LOAD_FILE_NAME, load_file.into_lines()).await?;
             return archive.finish_archive();
         }
-        let mut manifest = Manifest::new(body.deduplicate.then_some(groups));
+        let mut manifest =
+            Manifest::new(body.deduplicate.then_some(groups), create_row_spool(&state));
         while let Some(read) = reads.next().await {
-            let (row_index, id, document, content, _) = read??;
-            let path = row_index.and_then(|index| manifest.add_row(index, &id, document.as_ref()));
+            let (row_index, id, document, content, _, _memory) = read??;
+            let path = row_index
+                .map_or(Ok(None), |index| manifest.add_row(index, &id, document.as_ref()))
+                .map_err(ApiError::from_spool_error)?;
             if let Some((document, content)) = document.zip(content) {
                 archive.write_or_discard(path, document.date, content).await?;
             }
         }
-        archive.write_file(MANIFEST_FILE_NAME, None, create_stream(manifest.into_bytes())).await?;
+        archive.write_lines(MANIFEST_FILE_NAME, manifest.into_lines()).await?;
         archive.finish_archive()
     };
     Ok(respond_with_body("application/zip", stream_body(context.permit.take(), produce).await?))

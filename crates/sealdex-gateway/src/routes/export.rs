@@ -37,8 +37,7 @@ pub(crate) async fn export_documents(
     let start_read = move |client: &Client, document: &StoredDocument| {
         is_allowed(document).then(|| start_content_read(client, document))
     };
-    let memory = ScanMemory::estimate(&client, context.get_permit().get_memory_account());
-    context.get_permit().reserve_memory(memory.byte_count)?;
+    let memory = ScanMemory::reserve(&client, context.get_permit())?;
     let documents = client.open_export(&restriction).await?;
     let documents = documents.map_ok(StoredDocument::remove_withheld_content).boxed();
     let mut scan = DocumentScan::from_stream(client.clone(), documents, start_read, memory);

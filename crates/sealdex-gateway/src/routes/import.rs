@@ -203,8 +203,9 @@ async fn import_as_one_batch(
         begin_batch_import(context, kind, guard.as_ref().map(|guard| guard.check.clone())).await?;
     let mut parser = ParallelParser::<SizedDocuments>::new(context, reader, guard);
     let (mut documents, mut reservations) = (Vec::new(), Vec::new());
-    while let Some((block_documents, reservation)) = parser.next_block().await? {
+    while let Some((block_documents, mut reservation)) = parser.next_block().await? {
         documents.extend(block_documents.into_iter().map(|(document, _)| document));
+        reservation.retain_until_request_ends();
         reservations.push(reservation);
         if documents.len() > MAX_BATCH_OPERATIONS {
             let message =

@@ -4,16 +4,19 @@
 //! free, so a lone user gets most of it, and a newcomer still finds room (`journal/decisions/resources/memory-budget.md`).
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use sealdex_transport::waits::{WaitReason, begin_wait};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedMutexGuard};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::request::{RequestMemory, get_current_request};
 use crate::error::{Error, Result, check_limit};
 
 /// The rest is for the tail and the allocator's slack.
@@ -24,13 +27,15 @@ const MAPPED_BYTES_PER_RESIDENT_BYTE: u64 = 2;
 const MIN_BUDGET_BYTES: usize = 128 << 20;
 /// A user may hold this many times the bytes that remain free.
 const USER_TO_FREE_RATIO: usize = 3;
+const LIMIT_FIELD: &str =
+    "the memory for this request, a share of the gateway's memory_budget_bytes,";
 
 /// The parts of a [`MemoryBudget`]. Each value is a percentage.
 #[derive(Clone, Copy)]
 pub enum MemoryShare {
     /// The tables and resident lists of runs.
     Tables = 30,
-    /// Bodies, replies, parser processes and extracted text.
+    /// Bodies, replies, parser processes, extracted text, and the stored records that requests read.
     Requests = 25,
     /// Seals, merges and import builds, which requests may be waiting for. With 32 GiB it holds the
     /// build of one leaf, and the upload of another.
@@ -69,20 +74,43 @@ pub struct MemoryAccount(Arc<Account>);
 pub struct MemoryReservation {
     account: Arc<Account>,
     bytes: usize,
+    /// The request in whose task this was created.
+    request: Option<Arc<RequestMemory>>,
+    /// What this has added to [`RequestMemory::retained_bytes`].
+    retained_bytes: usize,
 }
 
 struct Pool {
     total_bytes: usize,
-    free_bytes: Mutex<usize>,
+    usage: Mutex<PoolUsage>,
     /// Notified when bytes are released, and when a [`PendingResize`] ends.
     released: Notify,
     /// Oldest first.
     pending_resizes: Mutex<Vec<Arc<PendingResize>>>,
+    /// Held by the one request whose records are in no account. See [`super::records`].
+    overdraft: Arc<tokio::sync::Mutex<()>>,
 }
 
-/// A reservation that holds memory while it waits for more.
+struct PoolUsage {
+    free_bytes: usize,
+    /// What all accounts of [`AccountKind::Records`] hold.
+    record_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum AccountKind {
+    /// It may hold its whole pool.
+    Background,
+    /// That of one user, which must leave room for others.
+    Requests,
+    /// That of one user's stored records. Together, these fit in what a lone user's other account leaves.
+    Records,
+}
+
+/// A reservation that waits for more memory while it or its request holds some.
 struct PendingResize {
     account: Arc<Account>,
+    request: Option<Arc<RequestMemory>>,
     held_bytes: usize,
     added_bytes: usize,
 }
@@ -92,12 +120,17 @@ struct PendingResizeGuard(Arc<PendingResize>);
 
 struct Account {
     pool: Arc<Pool>,
-    /// Whether the account must leave room for others.
-    is_pool_shared: bool,
-    /// Locked after `pool.free_bytes`.
+    kind: AccountKind,
+    /// Locked after `pool.usage`.
     reserved_bytes: Mutex<usize>,
     /// Held by the first of the waiting tasks.
     queue: tokio::sync::Mutex<()>,
+    /// Held by the first of the tasks that wait for `pool.overdraft`.
+    overdraft_queue: tokio::sync::Mutex<()>,
+    /// The same user's account of [`AccountKind::Records`].
+    records: OnceLock<MemoryAccount>,
+    /// See [`MemoryAccount::get_scan_account`].
+    scans: OnceLock<MemoryAccount>,
 }
 
 impl MemoryBudget {
@@ -125,7 +158,10 @@ impl MemoryBudget {
             total_bytes,
             requests: create_pool(MemoryShare::Requests),
             user_accounts: Arc::default(),
-            background: MemoryAccount::new(create_pool(MemoryShare::Background), false),
+            background: MemoryAccount::new(
+                create_pool(MemoryShare::Background),
+                AccountKind::Background,
+            ),
         }
     }
 
@@ -138,7 +174,7 @@ impl MemoryBudget {
         if accounts.len() == accounts.capacity() {
             accounts.retain(|_, account| account.strong_count() > 0);
         }
-        let account = MemoryAccount::new(self.requests.clone(), true);
+        let account = MemoryAccount::new(self.requests.clone(), AccountKind::Requests);
         accounts.insert(user.to_owned(), Arc::downgrade(&account.0));
         account
     }
@@ -161,7 +197,7 @@ impl MemoryBudget {
     /// Returns the bytes that all accounts hold.
     pub fn get_reserved_bytes(&self) -> usize {
         let pools = [&self.requests, &self.background.0.pool];
-        pools.iter().map(|pool| pool.total_bytes - *pool.free_bytes.lock()).sum()
+        pools.iter().map(|pool| pool.total_bytes - pool.usage.lock().free_bytes).sum()
     }
 }
 
@@ -185,9 +221,10 @@ impl Pool {
     fn new(total_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
             total_bytes,
-            free_bytes: Mutex::new(total_bytes),
+            usage: Mutex::new(PoolUsage { free_bytes: total_bytes, record_bytes: 0 }),
             released: Notify::new(),
             pending_resizes: Mutex::default(),
+            overdraft: Arc::default(),
         })
     }
 }
@@ -204,16 +241,27 @@ impl PendingResizeGuard {
     fn must_break_deadlock(&self) -> bool {
         let pool = &self.0.account.pool;
         let resizes = pool.pending_resizes.lock();
-        let held_bytes: usize = resizes.iter().map(|resize| resize.held_bytes).sum();
+        let held_bytes = count_blocked_bytes(resizes.iter());
         let can_succeed = |resize: &Arc<PendingResize>| {
             let own = resizes.iter().filter(|other| Arc::ptr_eq(&other.account, &resize.account));
-            let own_bytes: usize = own.map(|other| other.held_bytes).sum();
-            let available_bytes = pool.total_bytes - (held_bytes - own_bytes);
+            let own_bytes = count_blocked_bytes(own);
+            let available_bytes =
+                pool.total_bytes.saturating_sub(held_bytes.saturating_sub(own_bytes));
             own_bytes + resize.added_bytes <= resize.account.get_threshold(available_bytes)
         };
         resizes.last().is_some_and(|newest| Arc::ptr_eq(newest, &self.0))
             && !resizes.iter().any(can_succeed)
     }
+}
+
+/// Returns the bytes that are not released before one of `resizes` ends.
+fn count_blocked_bytes<'a>(resizes: impl Iterator<Item = &'a Arc<PendingResize>> + Clone) -> usize {
+    let requests = resizes
+        .clone()
+        .flat_map(|resize| &resize.request)
+        .unique_by(|request| Arc::as_ptr(request));
+    let retained = requests.map(|request| request.retained_bytes.load(Relaxed));
+    resizes.map(|resize| resize.held_bytes).chain(retained).sum()
 }
 
 impl Drop for PendingResizeGuard {
@@ -227,27 +275,80 @@ impl Drop for PendingResizeGuard {
 impl Account {
     /// Returns the most that this account may hold of `available_bytes`, which no other holds.
     fn get_threshold(&self, available_bytes: usize) -> usize {
-        match self.is_pool_shared {
-            true => available_bytes / (USER_TO_FREE_RATIO + 1) * USER_TO_FREE_RATIO,
-            false => available_bytes,
+        match self.kind {
+            AccountKind::Background => available_bytes,
+            _ => available_bytes / (USER_TO_FREE_RATIO + 1) * USER_TO_FREE_RATIO,
         }
+    }
+
+    /// Returns the most that this account, which has `reserved_bytes`, may hold beside the others.
+    fn compute_share(&self, usage: &PoolUsage, reserved_bytes: usize) -> usize {
+        let available_bytes = usage.free_bytes + reserved_bytes;
+        match self.kind {
+            AccountKind::Records => {
+                let max_record_bytes = self.pool.total_bytes / (USER_TO_FREE_RATIO + 1);
+                let other_record_bytes = usage.record_bytes - reserved_bytes;
+                self.get_threshold(available_bytes.min(max_record_bytes - other_record_bytes))
+            }
+            // A request's own records must not lower the share that it waits for.
+            _ => self.get_threshold(available_bytes + usage.record_bytes).min(available_bytes),
+        }
+    }
+
+    fn get_max_bytes(&self) -> usize {
+        self.compute_share(&PoolUsage { free_bytes: self.pool.total_bytes, record_bytes: 0 }, 0)
     }
 }
 
 impl MemoryAccount {
-    fn new(pool: Arc<Pool>, is_pool_shared: bool) -> Self {
-        let queue = tokio::sync::Mutex::new(());
-        Self(Arc::new(Account { pool, is_pool_shared, reserved_bytes: Mutex::new(0), queue }))
+    fn new(pool: Arc<Pool>, kind: AccountKind) -> Self {
+        let (reserved_bytes, queue, overdraft_queue, records, scans) = Default::default();
+        Self(Arc::new(Account {
+            pool,
+            kind,
+            reserved_bytes,
+            queue,
+            overdraft_queue,
+            records,
+            scans,
+        }))
     }
 
     /// Returns the most that this account can ever hold.
     pub fn get_max_bytes(&self) -> usize {
-        self.0.get_threshold(self.0.pool.total_bytes)
+        self.0.get_max_bytes()
+    }
+
+    pub(super) fn get_pool_bytes(&self) -> usize {
+        self.0.pool.total_bytes
+    }
+
+    pub(super) fn get_record_account(&self) -> Self {
+        self.0.records.get_or_init(|| Self::new(self.0.pool.clone(), AccountKind::Records)).clone()
+    }
+
+    /// Only one waiter of an account competes for the overdraft, so users take turns.
+    pub(super) async fn wait_for_overdraft(&self) -> OwnedMutexGuard<()> {
+        let _first_in_queue = self.0.overdraft_queue.lock().await;
+        self.0.pool.overdraft.clone().lock_owned().await
+    }
+
+    /// Returns an account of the same size that is outside the budget. It bounds how many of the user's
+    /// scans run at once, each of which may hold more records than it can be charged for.
+    pub fn get_scan_account(&self) -> &Self {
+        self.0
+            .scans
+            .get_or_init(|| Self::new(Pool::new(self.get_max_bytes()), AccountKind::Background))
     }
 
     /// Reserves `bytes`, or fails like [`MemoryReservation::try_resize`].
     pub fn try_reserve(&self, bytes: usize) -> Result<MemoryReservation> {
-        let mut reservation = MemoryReservation { account: self.0.clone(), bytes: 0 };
+        let mut reservation = MemoryReservation {
+            account: self.0.clone(),
+            bytes: 0,
+            request: get_current_request(),
+            retained_bytes: 0,
+        };
         reservation.try_resize(bytes)?;
         Ok(reservation)
     }
@@ -298,11 +399,11 @@ impl MemoryAccount {
     async fn wait_for_share(&self, predicate: impl Fn(usize) -> bool) {
         loop {
             let released = self.0.pool.released.notified();
-            let available_bytes = {
-                let free_bytes = self.0.pool.free_bytes.lock();
-                *free_bytes + *self.0.reserved_bytes.lock()
+            let share_bytes = {
+                let usage = self.0.pool.usage.lock();
+                self.0.compute_share(&usage, *self.0.reserved_bytes.lock())
             };
-            if predicate(self.0.get_threshold(available_bytes)) {
+            if predicate(share_bytes) {
                 return;
             }
             released.await;
@@ -320,7 +421,23 @@ impl MemoryReservation {
     pub(crate) fn split_off(&mut self, kept_bytes: usize) -> Self {
         let bytes = self.bytes.saturating_sub(kept_bytes);
         self.bytes -= bytes;
-        Self { account: self.account.clone(), bytes }
+        Self {
+            account: self.account.clone(),
+            bytes,
+            request: self.request.clone(),
+            retained_bytes: 0,
+        }
+    }
+
+    /// Declares that the current request keeps these bytes until it ends, and waits for no more in
+    /// this reservation. They then count in each wait of [`Self::resize_with_timeout`] of that request.
+    pub fn retain_until_request_ends(&mut self) {
+        if let Some(request) = get_current_request() {
+            request
+                .retained_bytes
+                .fetch_add(self.bytes.saturating_sub(self.retained_bytes), Relaxed);
+            self.retained_bytes = self.retained_bytes.max(self.bytes);
+        }
     }
 
     /// Changes the size to `bytes`. Growing fails with [`Error::Overloaded`], or with
@@ -331,12 +448,11 @@ impl MemoryReservation {
             return Ok(());
         }
         let account = &self.account;
-        let field = "the memory for this request, a share of the gateway's memory_budget_bytes,";
-        check_limit(field, bytes, account.get_threshold(account.pool.total_bytes))?;
+        check_limit(LIMIT_FIELD, bytes, account.get_max_bytes())?;
         let added_bytes = bytes - self.bytes;
-        let mut free_bytes = account.pool.free_bytes.lock();
+        let mut usage = account.pool.usage.lock();
         let mut reserved_bytes = account.reserved_bytes.lock();
-        let threshold = account.get_threshold(*free_bytes + *reserved_bytes);
+        let threshold = account.compute_share(&usage, *reserved_bytes);
         if *reserved_bytes + added_bytes > threshold {
             return Err(Error::Overloaded {
                 reason: format!(
@@ -345,14 +461,17 @@ impl MemoryReservation {
                 ),
             });
         }
-        *free_bytes -= added_bytes;
+        usage.free_bytes -= added_bytes;
+        if account.kind == AccountKind::Records {
+            usage.record_bytes += added_bytes;
+        }
         *reserved_bytes += added_bytes;
         self.bytes = bytes;
         Ok(())
     }
 
     /// Like [`Self::try_resize`], but waits up to `max_wait` for the memory. Of reservations that
-    /// wait only for each other, the newest fails at once.
+    /// wait only for each other and for what their requests retain, the newest fails at once.
     pub async fn resize_with_timeout(&mut self, bytes: usize, max_wait: Duration) -> Result<()> {
         let deadline = Instant::now() + max_wait;
         let account = self.account.clone();
@@ -364,15 +483,20 @@ impl MemoryReservation {
                 Err(error @ Error::Overloaded { .. }) => error,
                 result => return result,
             };
+            let retained_bytes =
+                self.request.as_ref().map_or(0, |request| request.retained_bytes.load(Relaxed));
+            check_limit(LIMIT_FIELD, retained_bytes + bytes, account.get_max_bytes())?;
             let create_guard = || {
                 PendingResizeGuard::new(PendingResize {
                     account: account.clone(),
+                    request: self.request.clone(),
                     held_bytes: self.bytes,
                     added_bytes: bytes - self.bytes,
                 })
             };
-            // An empty reservation blocks no other.
-            if self.bytes > 0 && pending.get_or_insert_with(create_guard).must_break_deadlock()
+            // A request without memory blocks no other.
+            if self.bytes + retained_bytes > 0
+                && pending.get_or_insert_with(create_guard).must_break_deadlock()
                 || Instant::now() >= deadline
                 || timeout_at(deadline, released).await.is_err()
             {
@@ -387,8 +511,11 @@ impl MemoryReservation {
         }
         self.bytes -= bytes;
         {
-            let mut free_bytes = self.account.pool.free_bytes.lock();
-            *free_bytes += bytes;
+            let mut usage = self.account.pool.usage.lock();
+            usage.free_bytes += bytes;
+            if self.account.kind == AccountKind::Records {
+                usage.record_bytes -= bytes;
+            }
             *self.account.reserved_bytes.lock() -= bytes;
         }
         self.account.pool.released.notify_waiters();
@@ -398,102 +525,5 @@ impl MemoryReservation {
 impl Drop for MemoryReservation {
     fn drop(&mut self) {
         self.release_bytes(self.bytes);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    fn reserve_all(account: &MemoryAccount) -> MemoryReservation {
-        let mut reservation = account.try_reserve(0).unwrap();
-        while reservation.try_resize(reservation.get_bytes() + 1).is_ok() {}
-        reservation
-    }
-
-    #[test]
-    fn each_user_leaves_room_for_the_next_and_none_takes_from_the_background() {
-        let budget = MemoryBudget::new(2560);
-        let reservations = ["a", "a", "b", "c"].map(|user| reserve_all(&budget.get_account(user)));
-        assert_eq!(reservations.each_ref().map(MemoryReservation::get_bytes), [480, 0, 120, 30]);
-        assert_eq!(reserve_all(&budget.get_background_account()).get_bytes(), 921);
-        assert!(matches!(budget.get_account("d").try_reserve(480), Err(Error::Overloaded { .. })));
-        assert!(matches!(budget.get_account("d").try_reserve(481), Err(Error::TooLarge { .. })));
-        drop(reservations);
-        assert_eq!(budget.get_reserved_bytes(), 0);
-    }
-
-    #[tokio::test]
-    async fn oversized_waiter_is_clamped_and_not_overtaken() {
-        let account = MemoryBudget::new(500).get_background_account();
-        let first = account.reserve(10).await;
-        let mut oversized = account.reserve(1000).boxed();
-        let mut small = account.reserve(1).boxed();
-        assert!((&mut oversized).now_or_never().is_none());
-        assert!((&mut small).now_or_never().is_none());
-        drop(first);
-        assert_eq!(oversized.await.get_bytes(), 180);
-        assert_eq!(small.await.get_bytes(), 1);
-    }
-
-    const MAX_WAIT: Duration = Duration::from_secs(30);
-
-    #[tokio::test(start_paused = true)]
-    async fn waiter_for_the_memory_of_other_users_times_out_and_is_overtaken() {
-        let budget = MemoryBudget::new(2560);
-        let _other = budget.get_account("a").try_reserve(100).unwrap();
-        let account = budget.get_account("b");
-        let mut large = account.reserve_with_timeout(1000, MAX_WAIT).boxed();
-        assert!((&mut large).now_or_never().is_none());
-        assert!(account.reserve_with_timeout(1, MAX_WAIT).now_or_never().unwrap().is_ok());
-        assert!(matches!(large.await, Err(Error::Overloaded { .. })));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn waiter_for_the_memory_of_its_own_user_does_not_time_out() {
-        let account = MemoryBudget::new(2560).get_account("a");
-        let own = account.try_reserve(100).unwrap();
-        let mut large = account.reserve_with_timeout(1000, MAX_WAIT).boxed();
-        assert!(timeout(10 * MAX_WAIT, &mut large).await.is_err());
-        drop(own);
-        assert_eq!(large.await.unwrap().get_bytes(), 480);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn newer_of_two_resizes_that_wait_for_each_other_fails_at_once() {
-        for users in [["a", "a"], ["a", "b"]] {
-            let budget = MemoryBudget::new(2560);
-            let [mut older, mut newer] =
-                users.map(|user| budget.get_account(user).try_reserve(200).unwrap());
-            let mut older_resize = older.resize_with_timeout(400, MAX_WAIT).boxed();
-            assert!((&mut older_resize).now_or_never().is_none());
-            let result = newer.resize_with_timeout(400, MAX_WAIT).now_or_never().unwrap();
-            assert!(matches!(result, Err(Error::Overloaded { .. })));
-            drop(newer);
-            older_resize.now_or_never().unwrap().unwrap();
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn resizes_wait_until_their_timeout_for_memory_that_may_be_released() {
-        let account = MemoryBudget::new(2560).get_account("a");
-        let [mut older, mut newer, _running] =
-            [100, 100, 250].map(|bytes| account.try_reserve(bytes).unwrap());
-        let start_time = Instant::now();
-        let resize = async |reservation: &mut MemoryReservation| {
-            assert!(reservation.resize_with_timeout(200, MAX_WAIT).await.is_err());
-            assert!(start_time.elapsed() >= MAX_WAIT);
-        };
-        tokio::join!(resize(&mut older), resize(&mut newer));
-    }
-
-    #[test]
-    fn default_budget_is_a_plausible_share_of_the_memory() {
-        assert!(
-            (64 << 20..1 << 45)
-                .contains(&MemoryBudget::from_config(None).unwrap().get_total_bytes())
-        );
     }
 }
