@@ -179,6 +179,11 @@ impl Client {
         *self.0.wall_labels.lock() = labels.clone();
     }
 
+    /// Returns the failures of background work. A caller records those of its own tasks there.
+    pub fn get_task_failures(&self) -> &crate::TaskFailures {
+        &self.0.cluster.task_failures
+    }
+
     /// Returns the budget to which callers charge the memory of their requests.
     pub fn get_memory_budget(&self) -> &MemoryBudget {
         &self.0.cluster.memory

@@ -18,6 +18,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::memory::MemoryBudget;
 use crate::peers::Peers;
+use crate::task_failures::TaskFailures;
 use crate::update_cache::UpdateCache;
 use crate::{ClientConfig, Error, Result};
 
@@ -30,6 +31,7 @@ pub(crate) struct Cluster {
     pub servers: Arc<Servers>,
     pub peers: Arc<Peers>,
     pub update_cache: Arc<UpdateCache>,
+    pub task_failures: TaskFailures,
 }
 
 impl Cluster {
@@ -60,9 +62,13 @@ impl Cluster {
         let servers = Servers::start(&context, log.clone());
         let peers = Peers::start(&config.tls, &keys, &context, &log).map_err(describe_error)?;
         let update_cache = UpdateCache::start(&peers);
-        Ok((Arc::new(Self { keys, memory, context, log, servers, peers, update_cache }), guard))
+        let task_failures = TaskFailures::default();
+        let cluster =
+            Self { keys, memory, context, log, servers, peers, update_cache, task_failures };
+        Ok((Arc::new(cluster), guard))
     }
 
+    #[track_caller]
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.context.spawn_task(task);
     }

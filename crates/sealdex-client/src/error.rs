@@ -253,3 +253,9 @@ convert_errors! {
     tokio::sync::oneshot::error::RecvError,
     tokio::task::JoinError
 }
+
+impl From<sealdex_transport::panics::Panic> for Error {
+    fn from(panic: sealdex_transport::panics::Panic) -> Self {
+        Self::Internal { cause: panic.to_string() }
+    }
+}

@@ -70,6 +70,7 @@ mod search;
 mod settings;
 mod snapshot;
 mod status;
+mod task_failures;
 #[cfg(test)]
 mod tests;
 mod time_zone;
@@ -125,6 +126,7 @@ pub use snapshot::CapturedSnapshot;
 pub use status::{
     ClusterStatus, ContentStatus, PendingRebalancing, PendingRepairs, ServerSummary, WaitSummary,
 };
+pub use task_failures::{FailingTask, TaskFailures};
 pub use tombstones::Tombstone;
 pub use update::{Condition, LabelChange, MatchChange, QueryUpdate, Relabeled, VersionSet};
 pub use verify::VerifyReport;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sealdex_client::{Arrival, Client, GatewayOptions, StartingGateway};
+use sealdex_transport::panics::spawn_supervised;
 use sealdex_transport::runtimes::{get_bulk_runtime, get_large_runtime};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{sleep, timeout};
@@ -103,19 +104,20 @@ impl Gateway {
 
     /// Serves requests until `shutdown` is cancelled, then gives those in progress a few seconds.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let reindexer =
-            shutdown.clone().run_until_cancelled_owned(run_reindexer(self.state.clone()));
-        // Searches for words wait for it, so it does not run at the priority of merges.
-        let _reindexer = AbortOnDropHandle::new(get_large_runtime().spawn(reindexer));
-        let expander = shutdown.clone().run_until_cancelled_owned(run_expander(self.state.clone()));
-        let _expander = AbortOnDropHandle::new(get_large_runtime().spawn(expander));
-        let redating = shutdown.clone().run_until_cancelled_owned(run_redating(self.state.clone()));
-        let _redating = AbortOnDropHandle::new(get_large_runtime().spawn(redating));
+        let (state, large_runtime) = (&self.state, get_large_runtime());
+        let _tasks = [
+            // Searches for words wait for it, so it does not run at the priority of merges.
+            spawn_supervised(large_runtime, &shutdown, run_reindexer(state.clone())),
+            spawn_supervised(large_runtime, &shutdown, run_expander(state.clone())),
+            spawn_supervised(large_runtime, &shutdown, run_redating(state.clone())),
+            spawn_supervised(get_bulk_runtime(), &shutdown, run_jobs(state.clone())),
+        ]
+        .map(AbortOnDropHandle::new);
         let GatewayState { client, audit_log, .. } = &*self.state;
-        let audit_upkeep = get_large_runtime().spawn(run_upkeep(client.clone(), audit_log.clone()));
+        // It also covers the requests that finish after `shutdown`.
+        let audit_upkeep = run_upkeep(client.clone(), audit_log.clone());
+        let audit_upkeep = spawn_supervised(large_runtime, &CancellationToken::new(), audit_upkeep);
         let audit_upkeep = AbortOnDropHandle::new(audit_upkeep);
-        let jobs = shutdown.clone().run_until_cancelled_owned(run_jobs(self.state.clone()));
-        let _jobs = AbortOnDropHandle::new(get_bulk_runtime().spawn(jobs));
         let budget_bytes = self.state.client.get_memory_budget().get_total_bytes();
         let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, budget_bytes, shutdown.clone());
         tokio::select! {

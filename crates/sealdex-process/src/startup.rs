@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use futures::future::select;
+use sealdex_transport::panics::ExitOnPanic;
 use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -68,8 +69,9 @@ fn run_on_runtime(
         .then(|| WorkerScaler::new(&mut builder));
     let runtime = builder.build()?;
     scaler.as_ref().map(|scaler| scaler.start_scaling(runtime.handle().clone())).transpose()?;
+    let panic_policy = ExitOnPanic::install();
     let result = runtime.block_on(main);
-    drop(scaler);
+    drop((panic_policy, scaler));
     // A blocked read of standard input or a running segment build must not delay the exit.
     runtime.shutdown_background();
     result

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError, Witness};
 use sealdex_protocol::{KeyFingerprint, ServerAddress};
+use sealdex_transport::panics::spawn_supervised;
 use sealdex_transport::{CallError, Connections, Lane};
 use tokio::runtime::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -49,14 +50,16 @@ impl Context {
         (Arc::new(context), guard)
     }
 
-    /// Runs `task` until it ends or the client is dropped.
+    /// Runs `task` until it ends or the client is dropped. See [`spawn_supervised`] for a panic.
+    #[track_caller]
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.spawn_task_on(&self.runtime, task);
     }
 
     /// Like [`Self::spawn_task`], on `runtime`.
+    #[track_caller]
     pub fn spawn_task_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
-        runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+        spawn_supervised(runtime, &self.shutdown, task);
     }
 
     /// Runs `task` on the runtime of small searches. A task that takes one of their locks must not
@@ -71,7 +74,9 @@ impl Context {
     /// Awaits `future`, which depends on a background task, and fails if the client is dropped.
     pub(crate) async fn run_until_shutdown<T>(&self, future: impl Future<Output = T>) -> Result<T> {
         let output = self.shutdown.run_until_cancelled(future).await;
-        output.ok_or_else(|| Error::Unavailable { reason: "the client was dropped".into() })
+        output.ok_or_else(|| Error::Unavailable {
+            reason: "the client was dropped, or one of its tasks has panicked".into(),
+        })
     }
 
     /// Records that a reply of server `number` failed a check. It is then asked only when no other

@@ -10,6 +10,7 @@ mod connections;
 mod listener;
 mod negotiation;
 pub mod pacing;
+pub mod panics;
 mod ports;
 mod precise_timer;
 pub mod priority;

@@ -108,7 +108,10 @@ impl Indexer {
         let uploaded_bytes = last.uploaded_bytes + added_bytes;
         let started = LastCollection { start_unix_seconds: now, uploaded_bytes, ..last };
         if self.store_collection(version, started).await? {
-            self.collect_contents(CollectionScope::Sparse, Some(Instant::now() + interval)).await?;
+            let deadline = Some(Instant::now() + interval);
+            let result = self.collect_contents(CollectionScope::Sparse, deadline).await;
+            self.cluster.task_failures.record_attempt("collection", "", &result);
+            result?;
         }
         Ok(())
     }

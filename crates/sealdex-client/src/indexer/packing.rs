@@ -31,7 +31,9 @@ impl Indexer {
             if version == idle_version {
                 continue;
             }
-            match self.pack_small_uploads().await {
+            let result = self.pack_small_uploads().await;
+            self.cluster.task_failures.record_attempt("packing", "", &result);
+            match result {
                 Ok(interval_count) => {
                     idle_version = version.filter(|_| interval_count == 0);
                     interval = PACKING_INTERVAL;

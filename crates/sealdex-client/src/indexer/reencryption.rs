@@ -66,7 +66,13 @@ impl Indexer {
         let mut outdated = None;
         loop {
             sleep(POLL_INTERVAL).await;
-            if let Err(error) = self.advance_rotation(&mut outdated).await {
+            let failures = &self.cluster.task_failures;
+            if !failures.is_due("key rotation", "") {
+                continue;
+            }
+            let result = self.advance_rotation(&mut outdated).await;
+            failures.record_urgent_attempt("key rotation", "", &result);
+            if let Err(error) = result {
                 tracing::warn!(task = "key rotation", %error, "failed");
                 sleep(FAILURE_BACKOFF).await;
             }

@@ -4,8 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::state::ClusterState;
+use sealdex_transport::panics::catch_panic;
 use sealdex_transport::runtimes::{get_bulk_runtime, get_large_runtime};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -14,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::row_runs::plan_row_merges;
 use super::seal_schedule::{SEAL_BYTES, SealSchedule};
 use super::workers::MAX_SMALL_WEIGHT;
-use super::{FAILURE_BACKOFF, Indexer, policy};
+use super::{FAILURE_BACKOFF, Indexer, MergePlan, policy};
 use crate::cluster::POLL_INTERVAL;
 use crate::{Error, Result};
 
@@ -32,6 +35,11 @@ const LARGE_REBUILD_INTERVAL: Duration = Duration::from_secs(1);
 struct LargeRebuilds {
     permits: Arc<Semaphore>,
     next_start_time: Instant,
+}
+
+/// Identifies `plan` by its heaviest input, which stays the same while seals add others.
+fn get_merge_item(plan: &MergePlan) -> String {
+    plan.inputs.last().map(ToString::to_string).unwrap_or_default()
 }
 
 impl Indexer {
@@ -58,7 +66,7 @@ impl Indexer {
             if is_purge_overdue || Instant::now() >= next_purge {
                 has_purged = true;
                 next_purge = Instant::now() + purge_interval;
-                self.start_task("purge", &purge_permit, |indexer| async move {
+                self.start_task(("purge", String::new()), &purge_permit, |indexer| async move {
                     indexer.run_periodic_purge().await.map(|()| true)
                 });
             }
@@ -82,8 +90,14 @@ impl Indexer {
         if tail_bytes >= SEAL_BYTES {
             self.write_load.record_large_tail();
         }
+        // A failure no longer counts once any client has sealed that update.
+        let get_item = |state: &ClusterState| {
+            format!("update {}", state.tail.front().map_or(0, |entry| entry.index))
+        };
+        let item = self.cluster.read_state(get_item);
+        self.cluster.task_failures.retain_items("seal", |failed| failed == item);
         let Some(task) = task else { return };
-        self.start_task_on(get_large_runtime(), "seal", permit, |indexer| async move {
+        self.start_task_on(get_large_runtime(), ("seal", item), permit, |indexer| async move {
             indexer.claim_delay.wait_before_claim().await;
             indexer.run_seal(task).await
         });
@@ -92,13 +106,18 @@ impl Indexer {
     /// Has each server check one replica that has failed a search. If all replicas of a segment have
     /// failed, it is rebuilt instead.
     fn start_scrubs(self: &Arc<Self>, permits: &mut HashMap<u16, Arc<Semaphore>>) {
-        for (segment, member) in self.cluster.servers.list_invalid_replicas() {
+        let invalid = self.cluster.servers.list_invalid_replicas();
+        let get_item = |number| format!("server {number}");
+        self.cluster.task_failures.retain_items("scrub", |item| {
+            invalid.iter().any(|(_, member)| get_item(member.id.number) == item)
+        });
+        for (segment, member) in invalid {
             if member.is_down || !self.cluster.servers.has_usable_replica(&segment) {
                 continue;
             }
             let number = member.id.number;
             let permit = permits.entry(number).or_insert_with(|| Arc::new(Semaphore::new(1)));
-            self.start_task("scrub", permit, |indexer| async move {
+            self.start_task(("scrub", get_item(number)), permit, |indexer| async move {
                 let result = indexer.cluster.servers.scrub_replica(&segment, &member).await;
                 result.map(|()| true).map_err(|error| Error::Unavailable {
                     reason: format!(
@@ -117,10 +136,9 @@ impl Indexer {
         let is_rebuilding = !lost.is_empty();
         let mut plans = self.plan_merges(&catalog, 0);
         plans.extend(plan_row_merges(&catalog));
-        self.watchdog.retain_failures(|id| {
-            lost.iter().any(|run| run.run.id == id)
-                || plans.iter().any(|plan| plan.inputs.contains(&id))
-        });
+        let failures = &self.cluster.task_failures;
+        failures.retain_items("rebuild", |id| lost.iter().any(|run| run.run.id.to_string() == id));
+        failures.retain_items("merge", |id| plans.iter().any(|plan| get_merge_item(plan) == id));
         self.cluster.read_state(|state| {
             // With many servers down, a new object costs up to one copy on each survivor.
             let members = &state.membership.members;
@@ -152,46 +170,50 @@ impl Indexer {
                 }
                 rebuilds.next_start_time = Instant::now() + LARGE_REBUILD_INTERVAL;
             }
-            self.start_task("rebuild", permits, move |indexer| async move {
-                let result = indexer.rebuild_segment(id).await;
-                indexer.watchdog.record_attempt("rebuild", id, &result);
-                result
+            self.start_task(("rebuild", id.to_string()), permits, move |indexer| async move {
+                indexer.rebuild_segment(id).await
             });
         }
         for plan in plans {
             let permits = self.get_merge_permits(plan.weight);
-            self.start_task("merge", permits, |indexer| async move {
+            self.start_task(("merge", get_merge_item(&plan)), permits, |indexer| async move {
                 indexer.claim_delay.wait_before_claim().await;
-                let result = indexer.merge_runs(&plan).await;
-                if let Some(&run) = plan.inputs.last() {
-                    indexer.watchdog.record_attempt("merge", run, &result);
-                }
-                result
+                indexer.merge_runs(&plan).await
             });
         }
     }
 
-    /// Starts a task in the background if one of `permits` is free.
+    /// Starts a task in the background if one of `permits` is free, unless it is backing off. `key` has
+    /// its name and its item in [`TaskFailures`](crate::TaskFailures).
     fn start_task<F: Future<Output = Result<bool>> + Send + 'static>(
         self: &Arc<Self>,
-        name: &'static str,
+        key: (&'static str, String),
         permits: &Arc<Semaphore>,
         create_task: impl FnOnce(Arc<Self>) -> F,
     ) {
-        self.start_task_on(get_bulk_runtime(), name, permits, create_task);
+        self.start_task_on(get_bulk_runtime(), key, permits, create_task);
     }
 
     fn start_task_on<F: Future<Output = Result<bool>> + Send + 'static>(
         self: &Arc<Self>,
         runtime: &Handle,
-        name: &'static str,
+        (name, item): (&'static str, String),
         permits: &Arc<Semaphore>,
         create_task: impl FnOnce(Arc<Self>) -> F,
     ) {
+        let cluster = self.cluster.clone();
+        if !cluster.task_failures.is_due(name, &item) {
+            return;
+        }
         let Ok(permit) = permits.clone().try_acquire_owned() else { return };
         let (task, started) = (create_task(self.clone()), Instant::now());
         self.cluster.context.spawn_task_on(runtime, async move {
-            match task.await {
+            let result = catch_panic(task.boxed()).await.unwrap_or_else(|panic| Err(panic.into()));
+            // With `false`, another client has claimed the task, which may fail there too.
+            if !matches!(result, Ok(false)) {
+                cluster.task_failures.record_urgent_attempt(name, &item, &result);
+            }
+            match result {
                 Ok(true) => tracing::info!(task = name, elapsed = ?started.elapsed(), "finished"),
                 Ok(false) => {}
                 Err(error) => {

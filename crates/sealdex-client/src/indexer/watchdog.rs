@@ -3,7 +3,7 @@
 //! Every network call has a timeout, so a healthy task is woken every few seconds unless it waits
 //! for a segment build. A cancelled task releases its permits and its session, and runs again.
 //!
-//! A task that fails or retries without end, or whose build never ends, is only reported. To cancel
+//! A task that retries without end, or whose build never ends, is only reported. To cancel
 //! it would not help, and would keep a slow machine from ever finishing a long build.
 
 use std::collections::BTreeMap;
@@ -14,9 +14,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sealdex_protocol::RunId;
+use sealdex_transport::panics::catch_panic;
 use serde::Serialize;
-use tokio::time::Instant;
 use utoipa::ToSchema;
 
 use crate::{Error, Result};
@@ -25,7 +24,7 @@ use crate::{Error, Result};
 const REPORT_SECONDS: u64 = 15;
 /// A task that was not woken for this long is cancelled.
 const CANCEL_SECONDS: u64 = 120;
-/// A task that has run or failed for this long is listed, even if it is woken or builds a segment.
+/// A task that has run for this long is listed, even if it is woken or builds a segment.
 const OVERDUE_SECONDS: u64 = 600;
 /// The seal is listed once an update has been the oldest in the tail for this long.
 const OVERDUE_SEAL_SECONDS: u64 = 60;
@@ -42,8 +41,6 @@ pub struct StalledTask {
 #[derive(Default)]
 pub(crate) struct Watchdog {
     stalled: Mutex<BTreeMap<u64, StalledTask>>,
-    /// The tasks whose last attempt failed, by their kind and a run, with the first failure's time.
-    failures: Mutex<BTreeMap<(&'static str, RunId), Instant>>,
     /// How long the oldest update in the tail has been that.
     unsealed_seconds: AtomicU64,
     next_id: AtomicU64,
@@ -57,7 +54,7 @@ struct Registration<'a> {
 }
 
 impl Watchdog {
-    /// Runs `work`, and fails if it stalls. Time during which `is_building` does not count.
+    /// Runs `work`, and fails if it stalls or panics. Time during which `is_building` does not count.
     pub(super) async fn watch_task<T>(
         &self,
         task: &'static str,
@@ -66,7 +63,7 @@ impl Watchdog {
     ) -> Result<T> {
         let registration = Registration { watchdog: self, id: self.next_id.fetch_add(1, Relaxed) };
         let was_woken = AtomicBool::new(false);
-        let mut work = Box::pin(work);
+        let mut work = Box::pin(catch_panic(work));
         // The set polls `work` only after its own waker was called, and not after the timer's.
         let mut work = FuturesUnordered::from_iter([poll_fn(|context| {
             was_woken.store(true, Relaxed);
@@ -76,7 +73,7 @@ impl Watchdog {
         let (mut idle_seconds, mut running_seconds) = (0, 0);
         while idle_seconds < CANCEL_SECONDS {
             if let Ok(result) = tokio::time::timeout(Duration::from_secs(1), work.next()).await {
-                return result.expect("the set has one future");
+                return result.expect("the set has one future")?;
             }
             if was_woken.swap(false, Relaxed) {
                 idle_seconds = 0;
@@ -99,20 +96,6 @@ impl Watchdog {
         })
     }
 
-    /// Records the outcome of an attempt of `task` on `run`.
-    pub(super) fn record_attempt<T>(&self, task: &'static str, run: RunId, result: &Result<T>) {
-        let mut failures = self.failures.lock();
-        match result {
-            Ok(_) => _ = failures.remove(&(task, run)),
-            Err(_) => _ = failures.entry((task, run)).or_insert_with(Instant::now),
-        }
-    }
-
-    /// Forgets the failures on each run for which no task `is_due`, as another client has done it.
-    pub(super) fn retain_failures(&self, is_due: impl Fn(RunId) -> bool) {
-        self.failures.lock().retain(|&(_, run), _| is_due(run));
-    }
-
     /// Records for how long the oldest update in the tail has been that, whichever client seals.
     pub(super) fn set_unsealed_time(&self, time: Duration) {
         self.unsealed_seconds.store(time.as_secs(), Relaxed);
@@ -124,11 +107,6 @@ impl Watchdog {
 
     pub fn list_stalled_tasks(&self) -> Vec<StalledTask> {
         let mut tasks = Vec::from_iter(self.stalled.lock().values().cloned());
-        for (&(task, _), first_failure_time) in self.failures.lock().iter() {
-            let idle_seconds = first_failure_time.elapsed().as_secs();
-            let is_overdue = idle_seconds >= OVERDUE_SECONDS;
-            tasks.extend(is_overdue.then_some(StalledTask { task, idle_seconds }));
-        }
         let idle_seconds = self.get_unsealed_seconds();
         if idle_seconds >= OVERDUE_SEAL_SECONDS && tasks.iter().all(|other| other.task != "seal") {
             tasks.push(StalledTask { task: "seal", idle_seconds });
@@ -197,21 +175,11 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn failing_task_is_reported_until_it_succeeds_or_is_not_due() {
-        let watchdog = Watchdog::default();
-        let runs = [[1; 16], [2; 16]].map(RunId);
-        let failure = Result::<()>::Err(Error::Unavailable { reason: String::new() });
-        for _ in 0..OVERDUE_SECONDS {
-            runs.iter().for_each(|&run| watchdog.record_attempt("merge", run, &failure));
-            assert_eq!(watchdog.list_stalled_tasks(), []);
-            sleep(Duration::from_secs(1)).await;
-        }
-        assert_eq!(watchdog.list_stalled_tasks().len(), 2);
-        watchdog.record_attempt("merge", runs[0], &Ok(()));
-        assert_eq!(watchdog.list_stalled_tasks().len(), 1);
-        watchdog.retain_failures(|run| run != runs[1]);
-        assert_eq!(watchdog.list_stalled_tasks(), []);
+    #[tokio::test]
+    async fn panic_is_a_failed_attempt() {
+        let result =
+            Watchdog::default().watch_task::<()>("merge", || false, async { panic!() }).await;
+        assert!(matches!(result, Err(Error::Internal { .. })), "{result:?}");
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use sealdex_transport::panics::catch_panic;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::sync::{Mutex, oneshot};
 
@@ -48,7 +49,8 @@ impl<T: Send + Sync + 'static> LoadCell<T> {
             let (cell, load) = (self.clone(), Box::pin(create_load()));
             let (sender, receiver) = oneshot::channel();
             cluster.context.spawn_task_on(get_large_runtime(), async move {
-                let result = load.await.map(|value| _ = cell.value.set(value));
+                let result = catch_panic(load).await.unwrap_or_else(|panic| Err(panic.into()));
+                let result = result.map(|value| _ = cell.value.set(value));
                 drop(guard);
                 _ = sender.send(result);
             });
@@ -56,5 +58,20 @@ impl<T: Send + Sync + 'static> LoadCell<T> {
             receiver.await.map_err(|_| Error::Unavailable { reason: reason.into() })??;
         }
         Ok(self.get().expect("the load has succeeded"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::start_cluster;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn panicked_load_is_an_internal_error_and_can_be_repeated() {
+        let (_servers, client) = start_cluster(1).await;
+        let (cell, cluster) = (Arc::new(LoadCell::<u8>::default()), &client.0.cluster);
+        let result = cell.get_or_load(cluster, || async { panic!() }).await;
+        assert!(matches!(result, Err(Error::Internal { .. })), "{result:?}");
+        assert_eq!(cell.get_or_load(cluster, || async { Ok(1) }).await.unwrap(), &1);
     }
 }

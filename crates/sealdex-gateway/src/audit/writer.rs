@@ -12,6 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::{Condvar, Mutex};
+use sealdex_transport::panics::run_supervised;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -151,7 +152,7 @@ impl AuditLog {
         thread::spawn(move || {
             let mut last_sync = None;
             while let Some(log) = weak_log.upgrade() {
-                log.write_next_batch(&mut last_sync);
+                run_supervised(|| log.write_next_batch(&mut last_sync));
             }
         });
         log
@@ -237,7 +238,7 @@ impl AuditLog {
         if sync_duration < SLOW_SYNC_TIME {
             finish_batch();
         } else {
-            *last_sync = Some(thread::spawn(finish_batch));
+            *last_sync = Some(thread::spawn(|| run_supervised(finish_batch)));
         }
         // One slow fsync must not delay the batches of a disk that has recovered.
         let spacing =

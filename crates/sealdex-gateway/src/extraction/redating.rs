@@ -31,7 +31,9 @@ pub(crate) async fn run_redating(state: Arc<GatewayState>) -> Infallible {
         if finished_zone.as_ref() == Some(&time_zone) && !is_due {
             continue;
         }
-        match redate_pass(client, &time_zone).await {
+        let result = redate_pass(client, &time_zone).await;
+        client.get_task_failures().record_attempt("time zone", "", &result);
+        match result {
             Ok(0) => {
                 (finished_zone, finished_index) = (Some(time_zone), log_index);
                 next_search = Instant::now() + SEARCH_INTERVAL;

@@ -2,8 +2,11 @@
 //!
 //! Every gateway does so, each in its own random order. The index itself lists what remains, so the
 //! work survives any crash, and two gateways that take one document only waste its extraction.
+//!
+//! A document that always fails is tried alone, ever less often, and named in the status. It keeps
+//! the new analyzer inactive until it is replaced or deleted: its old terms could miss a wall or a hold.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +17,7 @@ use rand::seq::SliceRandom;
 use sealdex_client::{BodyKind, Reindexing, StoredDocument};
 use sealdex_text::limits::{MAX_OVERFLOW_BYTES, MAX_TEXT_BYTES};
 use sealdex_text::{ANALYZER_VERSION, ExtractedText};
+use sealdex_transport::panics::{Panic, catch_panic};
 use sealdex_transport::priority::get_core_count;
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
@@ -23,6 +27,8 @@ use crate::context::GatewayState;
 use crate::extraction::parsing::{estimate_parser_memory, extract_spooled_file, spool_content};
 use crate::limits::MEMORY_PER_TEXT_BYTE;
 
+/// The name in [`sealdex_client::TaskFailures`], whose items are document IDs.
+const TASK_NAME: &str = "reindexing";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The documents of one pass. Gateways that shuffle this many seldom take the same one at once.
@@ -43,6 +49,10 @@ enum ReindexError {
     Spool(#[from] std::io::Error),
     #[error("the extraction of a content failed: {0}")]
     Extraction(String),
+    #[error(transparent)]
+    Panic(#[from] Panic),
+    #[error("the remaining documents have failed, and none is due for another attempt")]
+    NoneDue,
 }
 
 pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
@@ -62,7 +72,11 @@ pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
             Ok::<_, ReindexError>(document_count)
         };
         match pass.await {
-            Ok(0) => finished_version = Some(version),
+            Ok(0) => {
+                finished_version = Some(version);
+                state.client.get_task_failures().retain_items(TASK_NAME, |_| false);
+            }
+            Err(ReindexError::NoneDue) => sleep(RETRY_INTERVAL).await,
             Ok(document_count) => tracing::info!(document_count, "indexed documents again"),
             Err(error) => {
                 tracing::warn!(%error, "failed to index documents again");
@@ -75,14 +89,25 @@ pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
 /// Returns the number of outdated documents that it found. One's failure does not stop the others.
 async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
     let mut ids = state.client.list_outdated_ids(PASS_DOCUMENTS).await?;
-    if !ids.is_empty() {
-        tracing::info!(document_count = ids.len(), "indexing outdated documents again");
+    if ids.is_empty() {
+        return Ok(0);
     }
+    let failures = state.client.get_task_failures();
+    let listed = HashSet::<&str>::from_iter(ids.iter().map(String::as_str));
+    failures.retain_items(TASK_NAME, |id| listed.contains(id));
+    ids.retain(|id| failures.is_due(TASK_NAME, id));
+    if ids.is_empty() {
+        return Err(ReindexError::NoneDue);
+    }
+    tracing::info!(document_count = ids.len(), "indexing outdated documents again");
     ids.shuffle(&mut rand::rng());
-    let record_sizes = state.client.list_record_sizes(&ids).await?;
     let document_count = ids.len();
+    let failed = Vec::from_iter(ids.extract_if(.., |id| failures.has_failed(TASK_NAME, id)));
+    let record_sizes = state.client.list_record_sizes(&ids).await?;
     let batches = split_into_batches(ids.into_iter().zip(record_sizes));
     let mut pending = VecDeque::from(batches);
+    // A batch's error counts for all its documents, so those are tried alone from then on.
+    pending.extend(failed.into_iter().map(|id| vec![id]));
     let max_count = get_core_count().div_ceil(2).min(MAX_CONCURRENT_BATCHES);
     let mut running = FuturesUnordered::new();
     let mut result = Ok(document_count);
@@ -92,7 +117,10 @@ async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
         {
             running.push(async move {
                 let mut deferred = Vec::new();
-                (reindex_ids(state, &ids, &mut deferred).await, deferred)
+                let outcome = catch_panic(reindex_ids(state, &ids, &mut deferred)).await;
+                let outcome = outcome.unwrap_or_else(|panic| Err(panic.into()));
+                ids.iter().for_each(|id| failures.record_attempt(TASK_NAME, id, &outcome));
+                (outcome, deferred)
             });
         }
         let Some((outcome, deferred)) = running.next().await else { return result };

@@ -4,36 +4,33 @@ mod backup;
 mod restore;
 mod verification;
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rand::seq::IteratorRandom;
 pub(crate) use restore::RestoreArguments;
 use sealdex_client::{JobKind, JobWorker};
+use sealdex_transport::panics::catch_panic;
 use sealdex_transport::priority::get_core_count;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::context::GatewayState;
 use crate::error::{ApiError, ErrorCode};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// After a failure, a gateway leaves the job to the others for a time that doubles between these.
-const MIN_BACKOFF: Duration = Duration::from_millis(500);
-const MAX_BACKOFF: Duration = Duration::from_secs(60);
-
-/// For each job whose last task failed here, the delay and its end.
-type Backoffs = HashMap<u64, (Duration, Instant)>;
+/// The name in [`sealdex_client::TaskFailures`]. While a gateway backs off, others may take the job.
+const TASK_NAME: &str = "job";
 
 pub(crate) async fn run_jobs(state: Arc<GatewayState>) -> Infallible {
     // A task keeps about two cores busy, and searches need the others.
     let max_task_count = (get_core_count() / 4).clamp(2, 4);
-    let (mut tasks, mut backoffs) = (JoinSet::new(), Backoffs::new());
+    let mut tasks = JoinSet::new();
     loop {
         if tasks.len() < max_task_count {
-            match claim_next_task(&state, &mut backoffs).await {
+            match claim_next_task(&state).await {
                 Ok(Some(worker)) => {
                     tasks.spawn(run_task(state.clone(), worker));
                     continue;
@@ -44,24 +41,16 @@ pub(crate) async fn run_jobs(state: Arc<GatewayState>) -> Infallible {
         }
         tokio::select! {
             () = sleep(POLL_INTERVAL) => {}
-            Some(Ok((id, has_failed))) = tasks.join_next() => {
-                let previous = backoffs.remove(&id);
-                let delay = previous.map_or(MIN_BACKOFF, |(delay, _)| MAX_BACKOFF.min(2 * delay));
-                backoffs.extend(has_failed.then(|| (id, (delay, Instant::now() + delay))));
-            }
+            Some(_) = tasks.join_next() => {}
         }
     }
 }
 
-async fn claim_next_task(
-    state: &GatewayState,
-    backoffs: &mut Backoffs,
-) -> sealdex_client::Result<Option<JobWorker>> {
+async fn claim_next_task(state: &GatewayState) -> sealdex_client::Result<Option<JobWorker>> {
     let jobs = state.client.list_background_jobs().await?;
-    backoffs.retain(|&id, _| jobs.iter().any(|job| job.id == id));
-    let due = jobs
-        .iter()
-        .filter(|job| backoffs.get(&job.id).is_none_or(|(_, end)| *end <= Instant::now()));
+    let failures = state.client.get_task_failures();
+    failures.retain_items(TASK_NAME, |id| jobs.iter().any(|job| job.id.to_string() == id));
+    let due = jobs.iter().filter(|job| failures.is_due(TASK_NAME, &job.id.to_string()));
     // A long job does not delay a short one, and two gateways seldom choose the same task.
     let candidates = due.filter_map(|job| {
         Some((job.id, job.list_unclaimed_tasks().into_iter().choose(&mut rand::rng())?))
@@ -70,8 +59,7 @@ async fn claim_next_task(
     state.client.claim_job_task(id, task).await
 }
 
-/// Returns the ID of the job, and whether the task has failed.
-async fn run_task(state: Arc<GatewayState>, worker: JobWorker) -> (u64, bool) {
+async fn run_task(state: Arc<GatewayState>, worker: JobWorker) {
     let (id, task) = (worker.job.id, worker.task);
     let run = async {
         match worker.job.kind {
@@ -81,22 +69,19 @@ async fn run_task(state: Arc<GatewayState>, worker: JobWorker) -> (u64, bool) {
             kind => Err(ApiError::internal(format!("{kind:?} is no kind of background job"))),
         }
     };
-    let error = tokio::select! {
+    let result = tokio::select! {
         biased;
-        result = run => result.err(),
-        () = worker.wait_until_fenced() => return (id, false),
+        result = catch_panic(run.boxed()) => result.unwrap_or_else(|panic| Err(ApiError::internal(panic))),
+        () = worker.wait_until_fenced() => return,
     };
-    let Some(error) = error else {
-        tracing::info!(job = id, ?task, "finished a task");
-        return (id, false);
-    };
+    state.client.get_task_failures().record_attempt(TASK_NAME, &id.to_string(), &result);
+    let Err(error) = result else { return tracing::info!(job = id, ?task, "finished a task") };
     tracing::warn!(job = id, ?task, %error, "a task failed");
     // If this fails too, the task runs again.
     _ = match is_permanent(&error) {
         true => worker.fail_job(error.message).await,
         false => worker.record_failure(error.message).await,
     };
-    (id, true)
 }
 
 /// Whether every gateway would get `error` in every attempt.

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use sealdex_api::access::Permission;
 use sealdex_api::{EmptyResponse, HealthResponse, KeyStatusResponse};
-use sealdex_client::{AcceptedLoss, Client, ClusterStatus, KeyStatus, VerifyReport};
+use sealdex_client::{AcceptedLoss, Client, ClusterStatus, FailingTask, KeyStatus, VerifyReport};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa::ToSchema;
@@ -26,6 +28,8 @@ struct StatusResponse {
     #[serde(flatten)]
     cluster: ClusterStatus,
     master_key: KeyStatusResponse,
+    /// This gateway's background work that has failed at least three times in a row.
+    failing_tasks: Vec<FailingTask>,
 }
 
 fn get_key_status(client: &Client) -> KeyStatusResponse {
@@ -61,11 +65,24 @@ pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> Handle
 /// Get the state of the cluster and of each server
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "The cluster status", body = StatusResponse)))]
-pub(crate) async fn get_status(context: &mut RequestContext, _: Request) -> HandlerResult {
+pub(crate) async fn get_status(context: &mut RequestContext, request: Request) -> HandlerResult {
     context.caller.check_unrestricted("/v1/status")?;
     let client = &context.state.client;
     let cluster = client.get_status().await?;
-    Ok(respond_with_json(&StatusResponse { cluster, master_key: get_key_status(client) }))
+    let mut failing_tasks = client.get_task_failures().list_failing_tasks();
+    let authorization = request.into_parts().0.headers.remove(AUTHORIZATION);
+    let authorization = authorization.as_ref().map(|value| value.as_bytes());
+    // An item or an error can name a document, which a monitor may not read.
+    if !failing_tasks.is_empty() && !is_unrestricted_admin(&context.state, authorization).await {
+        failing_tasks.iter_mut().for_each(|task| (task.item, task.error) = (None, None));
+    }
+    let master_key = get_key_status(client);
+    Ok(respond_with_json(&StatusResponse { cluster, master_key, failing_tasks }))
+}
+
+async fn is_unrestricted_admin(state: &GatewayState, authorization: Option<&[u8]>) -> bool {
+    let caller = state.access.authenticate_caller(authorization, Permission::Admin).await;
+    caller.is_ok_and(|caller| caller.check_permission().is_ok() && caller.restriction.is_empty())
 }
 
 /// Get Prometheus metrics

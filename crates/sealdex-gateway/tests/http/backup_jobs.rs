@@ -294,10 +294,21 @@ async fn backup_waits_for_a_store_that_is_unmounted_during_its_plan() {
         job["error"].as_str().is_some_and(|error| error.contains("is not mounted"))
     })
     .await;
+    let get_failing_task = async |api: &Api| {
+        api.request("GET /v1/status").expect_json().await["failing_tasks"][0].clone()
+    };
+    wait_until(async || get_failing_task(&api).await["task"] == "job").await;
+    let failing = get_failing_task(&api).await;
+    assert_eq!(failing["item"], job["id"].to_string().trim_matches('"'));
+    assert!(failing["error"].as_str().unwrap().contains("is not mounted"), "{failing}");
+    let monitor = api.create_key(json!({"name": "monitor", "scope": "monitor"})).await;
+    let failing = get_failing_task(&monitor).await;
+    assert!(failing["task"] == "job" && failing["item"].is_null() && failing["error"].is_null());
     system.cluster.set_interceptor(0, None);
     std::fs::rename(&store, local).unwrap();
     std::fs::rename(share, &store).unwrap();
     wait_until(async || api.request(&route).expect_json().await["status"] == "finished").await;
+    assert_eq!(get_failing_task(&api).await, Value::Null);
     let (_system, target) = start_with_store(&store).await;
     assert_eq!(finish_job(&target, "restore", name_backup("full")).await["restored"], 1);
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use sealdex_protocol::recovery::HeadReport;
 use sealdex_protocol::{ClusterId, KeyFingerprint, codec};
+use sealdex_transport::panics::run_supervised;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -133,7 +134,7 @@ impl HeadFile {
         let (sender, receiver) = watch::channel((0, false));
         let writer = Writer { path, cluster_id, next_index, written_count: sender };
         let thread_shared = shared.clone();
-        std::thread::spawn(move || writer.write_changes(&thread_shared));
+        std::thread::spawn(move || run_supervised(|| writer.write_changes(&thread_shared)));
         Ok(Self { shared, written_count: Some(receiver), discarded: CancellationToken::new() })
     }
 

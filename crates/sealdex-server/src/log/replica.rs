@@ -15,6 +15,7 @@ use sealdex_protocol::recovery::RecoveryWait;
 use sealdex_protocol::{EntryId, KeyFingerprint, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
 use sealdex_transport::pacing::Pacer;
+use sealdex_transport::panics::spawn_supervised;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -221,9 +222,14 @@ impl Replica {
         self.store.get_term() >= term
     }
 
-    /// Runs `task` until the replica stops.
+    /// Runs `task` until the replica stops. See [`spawn_supervised`] for a panic.
+    #[track_caller]
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
+        spawn_supervised(
+            &tokio::runtime::Handle::current(),
+            &self.stop,
+            self.tasks.track_future(task),
+        );
     }
 
     /// Runs `operation` on a blocking thread, which [`Self::shut_down`] waits for.

@@ -109,6 +109,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{
     ChunkSource, DiskReserve, FileKey, NewFile, StorageRequest, StorageResponse, StoredHead,
 };
+use sealdex_transport::panics::spawn_supervised;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::waits::{WaitReason, begin_wait};
 use sealdex_transport::{Connections, Lane};
@@ -186,7 +187,7 @@ impl Storage {
         });
         let maintained = storage.clone();
         // Mapping, verifying or deleting a segment occupies a core for many milliseconds.
-        let file_maintenance = shutdown.clone().run_until_cancelled_owned(async move {
+        let file_maintenance = storage.tasks.track_future(async move {
             tokio::join!(
                 maintained.keep_segments_resident(),
                 maintained.track_garbage(),
@@ -194,18 +195,20 @@ impl Storage {
                 maintained.run_scrubber(),
             )
         });
-        storage.tasks.spawn_on(file_maintenance, get_bulk_runtime());
+        spawn_supervised(get_bulk_runtime(), &shutdown, file_maintenance);
+        let runtime = &tokio::runtime::Handle::current();
         let writer = storage.clone();
         let page_commits = async move { writer.run_page_commits(queued_fragments).await };
-        storage.tasks.spawn(shutdown.clone().run_until_cancelled_owned(page_commits));
+        spawn_supervised(runtime, &shutdown, storage.tasks.track_future(page_commits));
         let maintained = storage.clone();
-        storage.tasks.spawn(shutdown.run_until_cancelled_owned(async move {
+        let repairs = storage.tasks.track_future(async move {
             tokio::join!(
                 maintained.monitor_page_faults(),
                 maintained.run_segment_repair(),
                 maintained.run_object_repair(),
             )
-        }));
+        });
+        spawn_supervised(runtime, &shutdown, repairs);
         storage.tasks.close();
         Ok(storage)
     }

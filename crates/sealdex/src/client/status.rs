@@ -161,6 +161,18 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
         let description = format!("{task}, no progress for {} s", stalled["idle_seconds"]);
         rows.push(["Stalled".to_owned(), description]);
     }
+    for failing in status["failing_tasks"].as_array().into_iter().flatten() {
+        let mut text = format_value(&failing["task"]);
+        text.extend(failing["item"].as_str().map(|item| format!(" of {item:?}")));
+        text += &format!(", {} in a row", count(&failing["failure_count"], "failure"));
+        text.extend(
+            failing
+                .get("error")
+                .filter(|error| !error.is_null())
+                .map(|error| format!(": {}", format_value(error))),
+        );
+        rows.push(["Failing".to_owned(), text]);
+    }
     if status["restarted_task_count"].as_u64() > Some(0) {
         rows.push(["Restarted".to_owned(), count(&status["restarted_task_count"], "stalled task")]);
     }

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, Release};
+use crate::process::wait_until;
 
 fn start_released_cluster(is_indexing: bool) -> Fixture {
     let mut fixture = Fixture::unpack(Release::SecondWithChangingTerms);
@@ -108,6 +109,21 @@ fn hold_with_the_same_name_and_query_does_not_replace_that_of_a_released_backup(
     fixture.wait_for_reindexing();
     fixture.assert_failure(&["delete", "cites"], "exclusion (restored)");
     assert_eq!(fixture.run_command(&["hold", "list"]).matches("(restored)").count(), 1);
+}
+
+#[test]
+fn document_whose_reindexing_fails_is_named_in_the_status_until_it_succeeds() {
+    let fixture = start_released_cluster(false);
+    let spool_path = fixture.get_path("cluster/gateway-1/data/upload-spool");
+    std::fs::remove_dir(&spool_path).unwrap();
+    std::fs::write(&spool_path, "").unwrap();
+    fixture.run_command(&["compact"]);
+    wait_until("the status names the document", || {
+        fixture.run_command(&["status"]).contains("reindexing of \"invoice.eml\"")
+    });
+    std::fs::remove_file(spool_path).unwrap();
+    assert_searches(&fixture);
+    wait_until("no task fails", || !fixture.run_command(&["status"]).contains("Failing"));
 }
 
 #[test]

@@ -8,5 +8,5 @@ Found by a model review, and seen by a model tester: `stalled_tasks` stayed empt
 run for 10 minutes; and a merge or rebuild that has failed for 10 minutes and is still due. These are not cancelled: a build
 cannot be stopped, so a second one would double the memory, and a slow machine would never finish a long one.
 
-**Tests.** `endless_retry_and_endless_build_are_reported`, `failing_task_is_reported_until_it_succeeds_or_is_not_due` and
-`seal_is_reported_while_the_tail_does_not_advance` in `indexer/watchdog.rs`.
+**Tests.** `endless_retry_and_endless_build_are_reported` and `seal_is_reported_while_the_tail_does_not_advance` in
+`indexer/watchdog.rs`. Failed attempts have since moved to [a table of their own](../../../decisions/resources/panics.md).

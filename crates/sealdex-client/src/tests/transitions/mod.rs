@@ -311,3 +311,18 @@ async fn transition_ends_once_its_updates_exceed_their_share_of_the_memory() {
         writer.put_document(document).await.unwrap();
     }
 }
+
+/// Expected to fail: `journal/bugs/open/searches-wait-for-rewritten-runs.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "searches need the unloaded run")]
+async fn import_during_a_slow_load_does_not_make_searches_wait_for_the_merged_run() {
+    let fixture = Fixture::start().await;
+    let paused_snapshot = fixture.reader.0.snapshots.advancing.lock().await;
+    fixture.merge_runs().await;
+    import_documents(&fixture.writer, vec![create_document("x", "other")]).await;
+    let _paused_reads = pause_segment_reads(&fixture.servers).await;
+    drop(paused_snapshot);
+    assert!(fixture.reader.get_document("d0").await.unwrap().is_some());
+    let catalog = fixture.reader.0.snapshots.get_cached_catalog();
+    assert!(catalog.runs[0].is_searchable(), "searches need the unloaded run");
+}

@@ -260,17 +260,19 @@ async fn idle_reader_keeps_a_replaced_run_and_a_dead_client_does_not() {
     let (reader, mut request) = (connect_client(&servers).await, create_search("rare"));
     reader.pin_snapshot(&mut request).await.unwrap();
     let pinned_segments = list_segment_files(&servers, &writer);
+    // The first merge began under the pinned catalog, so the lease may also cover its output.
+    merge_runs(&writer, 0).await;
     merge_runs(&writer, 0).await;
     let unpinned_segments = list_segment_files(&servers, &writer);
     merge_runs(&writer, 0).await;
 
-    // The dead client's lease covers both runs, and the reader's only the first.
+    // The dead client's lease covers all runs, until it expires.
     wait_until(async || {
         cluster.servers.collect_garbage(address, false).await.unwrap();
         !unpinned_segments.iter().any(|path| path.exists())
     })
     .await;
-    wait_until(async || !cluster.servers.is_catalog_pinned(2..3)).await;
+    wait_until(async || !cluster.servers.is_catalog_pinned(2..4)).await;
     assert!(cluster.servers.is_catalog_pinned(1..2));
     (request.keeps_hits, request.limit) = (true, Some(1));
     let hits = reader.search(request).await.unwrap().take_hits();

@@ -19,6 +19,7 @@ use openraft::storage::IOFlushed;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::{Condvar, Mutex};
 use sealdex_protocol::message::{LogSyncs, ServerError};
+use sealdex_transport::panics::run_supervised;
 use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
 use sealdex_transport::waits::{WaitReason, begin_wait};
 
@@ -81,7 +82,7 @@ impl LogStore {
         let thread = thread::Builder::new().name("log-writer".into());
         *store.writer.lock() = Some(thread.spawn(move || {
             set_thread_priority(ThreadPriority::Interactive);
-            writer.run_writer()
+            run_supervised(|| writer.run_writer())
         })?);
         Ok(store)
     }
