@@ -101,6 +101,18 @@ impl StoredEntry {
         Some(Self { key, document, state: FileState::default(), label_hashes })
     }
 
+    /// Returns the key of the entry with the labels of `record`, if that has neither a source nor a container.
+    pub fn build_upload_key(record: &Record) -> Option<EntryKey> {
+        let details = record.get_details().filter(|details| details.source.is_none())?;
+        let content_hash = details.content_hash.filter(|_| record.get_container_id().is_none())?;
+        let path = digest_path(&format!("{UPLOAD_ROOT}/{:016x}", hash_text(&record.get_id())));
+        Some(EntryKey {
+            path,
+            content: ContentDigest::from_sha256(&hex::encode(content_hash)),
+            id_hash: 0,
+        })
+    }
+
     /// Returns the entries by which a copy finds the labels and the deletion of `record`, besides that
     /// of a source or a member. They derive from the record alone, so a put need not read them.
     ///
@@ -116,10 +128,8 @@ impl StoredEntry {
         let content = ContentDigest::from_sha256(&hex::encode(content_hash));
         let state = FileState { status: FileStatus::Retired, ..FileState::default() };
         let mut entries = Vec::new();
-        if details.source.is_none() && record.get_container_id().is_none() {
-            let path = digest_path(&format!("{UPLOAD_ROOT}/{:016x}", hash_text(&record.get_id())));
-            let (key, label_hashes) =
-                (EntryKey { path, content, id_hash: 0 }, hash_labels(details.labels));
+        if let Some(key) = Self::build_upload_key(record) {
+            let label_hashes = hash_labels(details.labels);
             entries.extend((!label_hashes.is_empty()).then_some(Self {
                 key,
                 document: None,

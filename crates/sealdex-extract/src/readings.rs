@@ -2,7 +2,8 @@
 //!
 //! `third-⏎party` keeps its hyphen and `main-⏎tenance` loses it, and a file does not say which is
 //! meant. A parser writes both readings. The likelier one is displayed, and the passages in which
-//! the other differs are indexed too, with enough context for phrases and proximity.
+//! the other differs are indexed too, with enough context for phrases and proximity. The text before all
+//! tracked changes is indexed whole.
 //!
 //! | In the file | Found by |
 //! |---|---|
@@ -41,6 +42,8 @@ const DELETION_START: char = '\u{fdd1}';
 const CHANGE_END: char = '\u{fdd2}';
 /// Text that was inserted and later deleted, which is in neither the first nor the last version.
 const SUPERSEDED_START: char = '\u{fdd3}';
+/// Begins a part of an alternative that is indexed whole if it differs, because it is a version of the text.
+const VERSION_START: char = '\u{fdd4}';
 const CHANGE_MARKERS: [char; 4] = [INSERTION_START, DELETION_START, SUPERSEDED_START, CHANGE_END];
 
 #[derive(Default, Clone)]
@@ -205,10 +208,17 @@ impl TextBuilder {
                 [DELETION_START, INSERTION_START].map(|start| omit_changes(reading, start)),
             );
         }
+        let mut alternatives = Vec::from_iter(alternatives);
+        let mark_part = |part: &str| match part.split_whitespace().nth(CONTEXT_WORDS) {
+            Some(_) => format!("{VERSION_START}{part}"),
+            None => part.to_owned(),
+        };
+        let original_parts = Vec::from_iter(alternatives[0].split(PART_SEPARATOR).map(mark_part));
+        alternatives[0] = original_parts.join(&PART_SEPARATOR.to_string());
         Readings {
             spans: Spans::default(),
             primary: omit_changes(primary, DELETION_START),
-            alternative: Vec::from_iter(alternatives).join(&PART_SEPARATOR.to_string()),
+            alternative: alternatives.join(&PART_SEPARATOR.to_string()),
         }
     }
 }
@@ -248,10 +258,13 @@ impl PrefixHashes {
         let hasher = FixedState::default();
         self.0.clear();
         self.0.push(0);
-        self.0.extend(text.split_whitespace().scan(0_u64, |hash, word| {
-            *hash = hash.wrapping_mul(HASH_BASE).wrapping_add(hasher.hash_one(word));
-            Some(*hash)
-        }));
+        self.0.extend(text.trim_start_matches(VERSION_START).split_whitespace().scan(
+            0_u64,
+            |hash, word| {
+                *hash = hash.wrapping_mul(HASH_BASE).wrapping_add(hasher.hash_one(word));
+                Some(*hash)
+            },
+        ));
     }
 
     fn count_words(&self) -> usize {
@@ -307,7 +320,7 @@ pub(super) fn mark_cut_ends(passage: String) -> String {
 }
 
 /// Returns the passages of `alternative` around each sequence of words that lies within a line,
-/// and that no text of `known` contains. Each has the marks of [`mark_cut_ends`].
+/// and that no text of `known` contains. Each has the marks of [`mark_cut_ends`], unless it is a whole version.
 pub(super) fn find_new_passages(known: &[&str], alternative: &str) -> IndexSet<String> {
     let new_windows = find_new_windows(known, alternative);
     let mut hashes = PrefixHashes::default();
@@ -340,7 +353,11 @@ pub(super) fn find_new_passages(known: &[&str], alternative: &str) -> IndexSet<S
                     _ => ranges.push(start..end),
                 }
             }
-            words.extend(line.split_whitespace());
+            words.extend(line.trim_start_matches(VERSION_START).split_whitespace());
+        }
+        if part.starts_with(VERSION_START) && !ranges.is_empty() {
+            passages.insert(words.join(" "));
+            continue;
         }
         let join_words = |range: Range<usize>| {
             mark_cut_ends(words[range.start..range.end.min(words.len())].join(" "))

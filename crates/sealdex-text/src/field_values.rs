@@ -112,10 +112,13 @@ fn parse_dated_value(value: &str) -> Option<RangeInclusive<i32>> {
 
 /// Splits `$1,200.50` or `-$5` into its prefix and its units. The `-` of `abc-5` is no sign.
 fn split_number(value: &str) -> Option<(&str, i128)> {
-    let unsigned = value.strip_prefix('-').unwrap_or(value);
+    const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
+    let value =
+        value.strip_prefix('+').filter(|rest| !rest.starts_with(MINUS_SIGNS)).unwrap_or(value);
+    let unsigned = value.strip_prefix(MINUS_SIGNS).unwrap_or(value);
     let (prefix, digits) = unsigned.split_at(unsigned.find(|next: char| next.is_ascii_digit())?);
     let signed_currency =
-        prefix.strip_suffix('-').filter(|rest| rest.chars().all(is_currency_symbol));
+        prefix.strip_suffix(MINUS_SIGNS).filter(|rest| rest.chars().all(is_currency_symbol));
     let is_negative = unsigned.len() < value.len() || signed_currency.is_some();
     let (prefix, units) = match signed_currency.unwrap_or(prefix) {
         "." => ("", parse_units(&format!("0.{digits}"))?),
@@ -144,7 +147,7 @@ mod tests {
         for (range, inside, outside) in [
             ("100000..", "100000 1,200,000 100000.01 0100001", "99999.99 $200000 -200000 x"),
             ("..2000", "2000 2000.00 -5 12,50 .5 1999-12-31", "2000.01 2000.0000000000001 2001-01"),
-            ("-5..1.5", "-5 -0.5 1.50", "-5.1 1.51 a-3"),
+            ("-5..1.5", "-5 -0.5 1.50 \u{2212}4 +1", "-5.1 1.51 a-3 \u{2212}6 +2"),
             ("$1,500..9000", "$1500 $8,999.99", "1500 €2000 -$2000 $-2000"),
             ("abc-100..", "abc-0100 abc-90000", "abc-99 abd-200 200"),
             (
@@ -170,7 +173,8 @@ mod tests {
 
     #[test]
     fn numbers_sort_by_their_size_and_before_text() {
-        let values = "-$7|-1.5|2|$9.99|10|20€|100,50 €|1,200|2002-08-31|2003-01|a10|a9";
+        let values =
+            "\u{2212}8|-$7|-1.5|2|+7|$9.99|10|20€|100,50 €|1,200|2002-08-31|2003-01|a10|a9";
         assert!(values.split('|').map(SortValue::new).is_sorted_by(|left, right| left < right));
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The index has digests of whole words and no vocabulary, so they are enumerated over an alphabet.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use indexmap::IndexSet;
@@ -23,12 +24,62 @@ pub(crate) static ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
 });
 
 /// Those, with the further letters of Azerbaijani, Ukrainian and the languages of Central Asia.
-static EDIT_ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
+pub(crate) static EDIT_ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
     let further = ["ə", "", "ґғҗқңүұҳҷһәө"];
     std::array::from_fn(|index| {
         ALPHABETS[index].iter().copied().chain(further[index].chars()).collect()
     })
 });
+
+/// Returns what each letter or digit of the script of the folded `characters` folds to, such as `ss` for `ß`.
+fn list_foldings(characters: impl Iterator<Item = char> + Clone) -> Option<Vec<String>> {
+    static LONG_FOLDINGS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
+        let foldings = ('ß'..='ž').map(|letter| fold_words(&letter.to_string()));
+        foldings
+            .filter(|own| own.len() > 1 && own.bytes().all(|byte| byte.is_ascii_lowercase()))
+            .collect()
+    });
+    let alphabet = find_alphabet(&*EDIT_ALPHABETS, characters)?;
+    let long_foldings = LONG_FOLDINGS.iter().filter(|_| alphabet.contains(&'a')).cloned();
+    Some(alphabet.iter().map(char::to_string).chain(long_foldings).collect())
+}
+
+/// Returns the words that have one letter or digit of their script between each two of the folded `parts`.
+pub(crate) fn list_wildcard_spellings(parts: &[&str]) -> Option<Vec<Term>> {
+    // A capital is the tag of a field.
+    let letters = parts.iter().flat_map(|part| part.chars());
+    let foldings =
+        list_foldings(letters.filter(|&next| is_letter(next) && !next.is_ascii_uppercase()))?;
+    let (first, others) = parts.split_first()?;
+    let spellings = others.iter().fold(vec![Term::from(*first)], |starts, part| {
+        let extend = |start| foldings.iter().map(move |next| format!("{start}{next}{part}").into());
+        starts.iter().flat_map(extend).collect()
+    });
+    Some(IndexSet::<_, foldhash::fast::RandomState>::from_iter(spellings).into_iter().collect())
+}
+
+/// Returns the length of the spellings of a word with wildcards that `words` start with, or else 1.
+pub fn count_leading_wildcard_spellings<'a>(words: impl Iterator<Item = &'a str> + Clone) -> usize {
+    let mut leading = words.clone();
+    let Some((first, second)) = leading.next().zip(leading.next()) else { return 1 };
+    // The first has 0 for each wildcard, and the second has 1 for the last.
+    let last = first.bytes().zip(second.bytes()).position(|(left, right)| left != right);
+    let Some(last) = last.filter(|&offset| first.as_bytes()[offset] == b'0') else { return 1 };
+    let (start, end) = (&first[..last], &first[last + 1..]);
+    if second.strip_prefix(start).and_then(|rest| rest.strip_prefix('1')) != Some(end) {
+        return 1;
+    }
+    let is_followed = |spellings: &Vec<Term>| {
+        words.clone().take(spellings.len()).eq(spellings.iter().map(Term::as_str))
+    };
+    let Some(single) = list_wildcard_spellings(&[start, end]).filter(is_followed) else { return 1 };
+    let next = words.clone().nth(single.len()).unwrap_or_default();
+    let earlier = start.bytes().zip(next.bytes()).position(|(left, right)| left != right);
+    let double = earlier.filter(|&offset| start.as_bytes()[offset] == b'0').and_then(|offset| {
+        list_wildcard_spellings(&[&start[..offset], &start[offset + 1..], end]).filter(is_followed)
+    });
+    double.unwrap_or(single).len()
+}
 
 /// Returns the first of `alphabets` that has all of the folded `characters`.
 pub(crate) fn find_alphabet(
@@ -44,8 +95,9 @@ pub(crate) fn find_alphabet(
 /// characters of no single alphabet.
 pub fn list_close_spellings(word: &str) -> Option<Vec<Term>> {
     let characters = Vec::from_iter(word.chars().take(MAX_WORD_CHARACTERS + 1));
-    let alphabet = find_alphabet(&*EDIT_ALPHABETS, characters.iter().copied())
+    let foldings = list_foldings(characters.iter().copied())
         .filter(|_| (1..=MAX_WORD_CHARACTERS).contains(&characters.len()))?;
+    let alphabet = Vec::from_iter(foldings.iter().map(|folding| Vec::from_iter(folding.chars())));
     let mut spellings = IndexSet::<_, foldhash::fast::RandomState>::from_iter([Term::from(word)]);
     // From the end, for the first test of `count_leading_spellings`.
     for index in (0..=characters.len()).rev() {
@@ -53,9 +105,9 @@ pub fn list_close_spellings(word: &str) -> Option<Vec<Term>> {
         let mut add_spelling = |middle: &[char], end: &[char]| {
             spellings.insert(start.iter().chain(middle).chain(end).collect());
         };
-        alphabet.iter().for_each(|&inserted| add_spelling(&[inserted], rest));
+        alphabet.iter().for_each(|inserted| add_spelling(inserted, rest));
         if let [_, end @ ..] = rest {
-            alphabet.iter().for_each(|&substitute| add_spelling(&[substitute], end));
+            alphabet.iter().for_each(|substitute| add_spelling(substitute, end));
             add_spelling(&[], end);
         }
         if let [first, second, end @ ..] = rest {
@@ -74,4 +126,19 @@ pub fn count_leading_spellings<'a>(words: impl Iterator<Item = &'a str> + Clone)
     let spellings = spellings
         .filter(|spellings| words.take(spellings.len()).eq(spellings.iter().map(Term::as_str)));
     spellings.map_or(1, |spellings| spellings.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spellings_of_wildcards_are_recognized_as_one_word() {
+        for word in ["sm?th", "sm??h", "?а?", "20?0?", "?"] {
+            let spellings = list_wildcard_spellings(&Vec::from_iter(word.split('?'))).unwrap();
+            let words = spellings.iter().map(Term::as_str).chain(["lease"]);
+            assert_eq!(count_leading_wildcard_spellings(words), spellings.len(), "{word}");
+        }
+        assert_eq!(count_leading_wildcard_spellings(["a0", "a1", "a2"].into_iter()), 1);
+    }
 }

@@ -1,4 +1,5 @@
-//! The forms of a word: its root with other endings, if Snowball gives them the word's stem.
+//! The forms of a word: its root with other endings, if Snowball gives them the word's stem,
+//! and its plain inflections, for which Snowball fails on short and unusual roots.
 //!
 //! They follow from the word alone, so no index has stems, and no hidden document changes them.
 
@@ -14,6 +15,10 @@ const MAX_WORD_BYTES: usize = 64;
 /// English doubles these after a vowel, as in `transferred`.
 const DOUBLED_CONSONANTS: [char; 9] = ['b', 'd', 'g', 'l', 'm', 'n', 'p', 'r', 't'];
 const VOWELS: [char; 5] = ['a', 'e', 'i', 'o', 'u'];
+/// A shorter word has only the forms that Snowball confirms.
+const MIN_INFLECTED_BYTES: usize = 3;
+/// These English words only look like inflections.
+const UNINFLECTED_WORDS: [&str; 6] = ["news", "inning", "outing", "canning", "herring", "earring"];
 
 /// The language whose endings and stems give a word's forms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,8 +58,10 @@ impl Language {
     fn list_paradigms(self) -> &'static [&'static str] {
         match self {
             Self::English => &[
-                "- s es ed ing ings ly ment ments ion ions ation ations able al ive ance ence",
-                "e es ed ing ings eing ely ement ements ion ions ation ations able al ive ance ence",
+                "- s es ed ing ings ly ment ments ion ions ation ations able al als ive ance ence",
+                "e es ed ing ings eing ely ement ements ion ions ation ations able al als ive ance ence",
+                "ent ents ently ence ences ency encies",
+                "ant ants antly ance ances ancy ancies",
                 "y ies ied ying iable iance",
                 "ble bles bly bility",
                 "ate ates ated ating ately ation ations ative able",
@@ -65,6 +72,8 @@ impl Language {
                 "ir i ie is ies it issent issant ira iront issement issements",
                 "al aux ale ales",
                 "if ifs ive ives",
+                "eux euse euses",
+                "ier iers ière ières",
             ],
             Self::German => &["- e en em er ern es s st est ung ungen", "e en er es s ung ungen"],
             Self::Spanish => &[
@@ -121,12 +130,59 @@ impl Language {
                 }
             }
         }
+        forms.extend(self.list_inflections(word));
         forms.iter_mut().filter(|form| !form.is_ascii()).for_each(|form| *form = fold_words(form));
         forms.retain(|form| form != word);
         forms.sort_unstable();
         forms.dedup();
         forms.insert(0, word.to_owned());
         forms
+    }
+
+    /// Returns each base form of which `word` is a plain inflection, with all of those.
+    fn list_inflections(self, word: &str) -> Vec<String> {
+        let roots = (0..=4).filter_map(|length| word.get(..word.len().checked_sub(length)?));
+        let bases = roots.flat_map(|root| [root.to_owned(), format!("{root}e")]);
+        let sets = bases.filter(|base| base.len() >= MIN_INFLECTED_BYTES).map(|base| {
+            let mut forms = self.inflect_base(&base);
+            forms.retain(|form| !UNINFLECTED_WORDS.contains(&&**form));
+            forms.push(base);
+            forms
+        });
+        sets.filter(|forms| forms.iter().any(|form| form == word)).flatten().collect()
+    }
+
+    /// Returns nothing if `base` looks like an inflected form itself.
+    fn inflect_base(self, base: &str) -> Vec<String> {
+        let has_suffix = |suffixes: &[&str]| suffixes.iter().any(|suffix| base.ends_with(suffix));
+        let append = |root: &str, endings: &[&str]| {
+            Vec::from_iter(endings.iter().map(|ending| [root, ending].concat()))
+        };
+        let root = &base[..base.len() - 1];
+        match self {
+            Self::English if has_suffix(&["ed", "ing", "y"]) => Vec::new(),
+            Self::English
+                if has_suffix(&["e"]) && root.contains(VOWELS) && !root.ends_with('e') =>
+            {
+                append(root, &["es", "ed", "ing"])
+            }
+            Self::English if has_suffix(&["as", "is", "us", "x"]) => append(base, &["es"]),
+            Self::English if has_suffix(&["ss", "ch", "sh", "zz"]) => {
+                append(base, &["es", "ed", "ing"])
+            }
+            Self::English if has_suffix(&["s"]) => Vec::new(),
+            Self::English if has_suffix(&["dd", "ff", "gg", "rr", "tt"]) => {
+                append(base, &["s", "ed", "ing"])
+            }
+            Self::French if has_suffix(&["el", "ien"]) => {
+                [append(base, &["s"]), append(&[base, &base[root.len()..]].concat(), &["e", "es"])]
+                    .concat()
+            }
+            // Only Snowball can tell that `hoped` is no form of `hop`.
+            Self::English | Self::French if !has_suffix(&["s", "x"]) => append(base, &["s"]),
+            Self::German if has_suffix(&["nis"]) => append(base, &["se", "sen", "ses"]),
+            _ => Vec::new(),
+        }
     }
 
     /// Returns `root`, and in English also the root without a doubled consonant.
@@ -143,7 +199,8 @@ impl Language {
             && root.strip_suffix(DOUBLED_CONSONANTS).is_some_and(|start| start.ends_with(VOWELS))
         {
             forms.extend(
-                ["ed", "ing"].map(|ending| [root, &root[root.len() - 1..], ending].concat()),
+                ["ed", "ing", "ation", "ations"]
+                    .map(|ending| [root, &root[root.len() - 1..], ending].concat()),
             );
         }
         forms
@@ -198,6 +255,21 @@ mod tests {
             (Language::English, "tax taxes taxed", "taxi"),
             (Language::English, "use uses used using", "us"),
             (Language::English, "hope hopes hoped hoping", "hop hopping"),
+            (Language::English, "sue sues sued suing", "suit"),
+            (Language::English, "add adds added adding", "ad"),
+            (Language::English, "staff staffs staffed", "stay"),
+            (Language::English, "boycott boycotted boycotting", "boy"),
+            (Language::English, "alias aliases", "alien"),
+            (Language::English, "nda ndas", "nd"),
+            (Language::English, "new", "news"),
+            (Language::English, "thing things", "the"),
+            (Language::English, "fee fees", "feed"),
+            (Language::English, "approve approved approval approvals", "approach"),
+            (Language::English, "negligent negligence negligently", "neglect"),
+            (Language::English, "cancel cancelled cancellation cancellations", "cancer"),
+            (Language::German, "Ergebnis Ergebnisse Ergebnissen", "ergeben"),
+            (Language::French, "contractuel contractuels contractuelle contractuelles", "contrat"),
+            (Language::French, "loi lois", "loin"),
             (Language::German, "Vertrag Verträge Verträgen Vertrages Vertrags", "Vertrauen"),
             (Language::German, "kündigen Kündigung Kündigungen", "Kunde"),
             (Language::French, "résilier résilié résiliées résiliation", "résider"),

@@ -14,16 +14,16 @@ fn build_terms<const N: usize>(terms: [&str; N]) -> [Query; N] {
 
 #[test]
 fn plain_keywords_are_one_term_each() {
-    let query = parse_query(" Client:Acme a|b | c -draft|old month:2020-09..10 client:“Acme Inc” ");
+    let query = parse_query(" Client:Acme a|b | c -draft|old month:1820-09..10 client:“Acme Inc” ");
     let expected = Query::all([
         Query::from_term("client:acme"),
         Query::any(build_terms(["a", "b", "c"])),
         !Query::any(build_terms(["draft", "old"])),
         Query::any(build_terms([
-            "month:2020-09",
-            "month:2020-10",
-            "Rmonth:2020-09",
-            "Rmonth:2020-10",
+            "month:1820-09",
+            "month:1820-10",
+            "Rmonth:1820-09",
+            "Rmonth:1820-10",
         ])),
         Query::from_term("client:acme inc"),
     ]);

@@ -324,3 +324,14 @@ fn a_stored_query_keeps_its_meaning() {
         }
     }
 }
+
+#[test]
+fn short_range_of_days_or_months_finds_a_day_without_separators() {
+    for range in ["signed:2003-05-01..2003-05-31", "signed:2003-04..06", "signed:2003-05-01..09"] {
+        let query = parse_query(range).unwrap();
+        for (label, expected) in [("signed:20030506", true), ("signed:20030706", false)] {
+            let has_label = query.has_leaf(|leaf| *leaf == Query::from_term(label));
+            assert_eq!(has_label, expected, "{label} in {range}");
+        }
+    }
+}

@@ -22,16 +22,19 @@ fn matches_text(query: &Query, field: Field, text: &str) -> bool {
 }
 
 fn assert_matches(field: Field, cases: &[(&str, &str, &str)]) {
-    for (text, ..) in cases {
-        let expected = vec![parse_query(text).unwrap()];
-        assert_eq!(parse_stored_query(text, Grammar::V5), Ok(expected), "{text}");
-    }
+    assert_parsed_matches(field, cases, |text| {
+        Query::any(parse_stored_query(text, Grammar::V5).unwrap())
+    });
     assert_search_matches(field, cases);
 }
 
 fn assert_search_matches(field: Field, cases: &[(&str, &str, &str)]) {
+    assert_parsed_matches(field, cases, |text| parse_query(text).unwrap());
+}
+
+fn assert_parsed_matches(field: Field, cases: &[(&str, &str, &str)], parse: fn(&str) -> Query) {
     for (text, matching, others) in cases {
-        let query = parse_query(text).unwrap();
+        let query = parse(text);
         for (texts, expected) in [(matching, true), (others, false)] {
             for content in texts.split('|') {
                 assert_eq!(matches_text(&query, field, content), expected, "{text} in {content}");
@@ -90,6 +93,20 @@ fn a_negated_proximity_needs_one_occurrence_that_is_far_from_all_others() {
 }
 
 #[test]
+fn wildcards_and_edits_stand_for_every_letter_of_their_alphabet() {
+    assert_search_matches(
+        Field::Text,
+        &[
+            ("stra?e", "Straße|strafe", "strae"),
+            ("?алаган", "Ґалаган|Галаган", "алаган"),
+            ("?аза?", "Қазақ", "аза"),
+            ("?liyev", "Əliyev", "liyev"),
+            ("grob~1", "Groß|grab", "grosse"),
+        ],
+    );
+}
+
+#[test]
 fn the_fourth_grammar_has_neither() {
     for text in ["wom?n", "apple NOT w/2 pie"] {
         assert!(parse_stored_query(text, Grammar::V4).is_err(), "{text}");
@@ -135,7 +152,7 @@ fn edit_distance_applies_to_folded_words_fields_and_proximity() {
         Field::Text,
         &[
             ("Smith~1", "smith|Smyth|smiht|smit|O'Smiths|sm1th", "smythe|sm ith|smi"),
-            ("Müller~1,", "Mueller|muller|Möller", "Moeller"),
+            ("Müller~1,", "Mueller|muller|Möller|Mœller", "Moehler"),
             ("straße~1", "Strase|Strassen", "Stras"),
             ("договор~1", "Договора|догвор", "договорами"),
             ("ганок~1 ґанок~1", "Ґанок|ганок", "ґанки"),

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use super::adoption_state::Adoption;
 use super::view::{EntrySource, FileEntries, RecordedFile};
 use crate::cluster::{retry_operation, run_blocking};
-use crate::file_entry::{StoredEntry, build_removal, decode_fingerprint};
+use crate::file_entry::{StoredEntry, build_removal, decode_fingerprint, encode_entry_key};
 use crate::record::Record;
 use crate::snapshot::{Row, RowView};
 use crate::update::{ContainerLabels, MemberEntryWriter, RecordCache, has_member_entries};
@@ -146,10 +146,11 @@ impl Client {
         mut records: Vec<(Record, Option<(sealdex_protocol::RunId, u32)>)>,
     ) -> Result<()> {
         let (keys, earlier) = (self.0.cluster.keys.clone(), earlier.clone());
+        let has_version_11 = self.has_cluster_version(Version::V11);
         let records = run_blocking(usize::MAX, move || {
             let unknown = ContainerLabels::default();
             records.retain(|(record, _)| {
-                !list_missing_rows(&keys, &earlier, [record], (&unknown, false)).is_empty()
+                !list_missing_rows(&keys, &earlier, [record], (&unknown, has_version_11)).is_empty()
             });
             records
         });
@@ -163,9 +164,8 @@ impl Client {
             let cache = RecordCache::new(HashMap::from_iter(located));
             let members = chunk.iter().map(|(record, _)| record).collect();
             let containers = self.load_container_labels(members).await?;
-            let spreads_own_labels = self.has_cluster_version(Version::V11);
             self.write_background_rows(&hashes, &cache, move |view, records| {
-                list_missing_rows(&keys, view, records.values(), (&containers, spreads_own_labels))
+                list_missing_rows(&keys, view, records.values(), (&containers, has_version_11))
             })
             .await?;
         }
@@ -178,11 +178,17 @@ fn list_missing_rows<'a>(
     keys: &LookupKeys,
     view: &RowView,
     records: impl IntoIterator<Item = &'a Record>,
-    (containers, spreads_own_labels): (&ContainerLabels, bool),
+    (containers, has_version_11): (&ContainerLabels, bool),
 ) -> Vec<Row> {
-    let (mut rows, mut members) = (Vec::new(), MemberEntryWriter::new(view, spreads_own_labels));
+    let (mut rows, mut members) = (Vec::new(), MemberEntryWriter::new(view, has_version_11));
     for record in records {
         rows.extend(list_adoption_rows(keys, view, record));
+        // An earlier release, or an import, may have removed the last label of an upload.
+        let is_unlabeled = record.get_details().is_some_and(|details| details.labels.is_empty())
+            && !record.get_role().is_deleted();
+        let obsolete = StoredEntry::build_upload_key(record)
+            .filter(|key| is_unlabeled && view.get_entry(key).is_some());
+        rows.extend(obsolete.map(|key| build_removal(encode_entry_key(&key))));
         // Equal messages share an entry, which names any of them.
         let missing = StoredEntry::list_fingerprints(keys, record).into_iter().filter(|entry| {
             view.get_entry(&entry.key)

@@ -4,6 +4,7 @@ use sealdex_protocol::version::Version;
 use sealdex_replica::Maintenance;
 
 use super::*;
+use crate::file_entry::StoredEntry;
 use crate::record::Record;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -47,4 +48,27 @@ async fn segment_is_rewritten_once_after_the_finalization() {
     let later_ids = compact_runs().await;
     assert_ne!(later_ids, earlier_ids);
     assert_eq!(compact_runs().await, later_ids);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finalization_ends_the_inheritance_of_a_label_that_an_earlier_gateway_has_removed() {
+    let servers = InProcessCluster::start_at_previous_version(1).await;
+    let client = connect_client(&servers).await;
+    let cluster = &client.0.cluster;
+    let body =
+        Body::from_extracted_file("a.txt".into(), bytes::Bytes::from("lease"), Default::default());
+    let labeled = Document { body, ..create_document("a", "client:acme") };
+    client.put_document(Document { keywords: Vec::new(), ..labeled.clone() }).await.unwrap();
+    // That gateway changes only the record, so the entry of the labeled version stays.
+    let entry =
+        StoredEntry::list_fingerprints(&cluster.keys, &Record::encode(&labeled).unwrap()).remove(0);
+    let (key, row) = (entry.key.clone(), entry.to_row());
+    client.load_file_entries().await.unwrap();
+    client
+        .write_background_rows(&[], &Default::default(), move |_, _| vec![row.clone()])
+        .await
+        .unwrap();
+    assert!(client.load_file_entries().await.unwrap().get_file(&key).is_some());
+    cluster.propose_command(Maintenance::SetClusterVersion(Version::V11)).await.unwrap().unwrap();
+    assert_eq!(client.load_file_entries().await.unwrap().get_file(&key), None);
 }

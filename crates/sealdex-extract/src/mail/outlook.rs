@@ -292,6 +292,10 @@ impl<'a, 'file> Item<'a, 'file> {
         let Some(mut compressed) = self.read_binary(self.path, RTF_BODY)? else { return Ok(()) };
         let Some(length) = read_u32(&compressed, 0) else { return Ok(()) };
         compressed.truncate(length + 4);
+        // The stated size of an uncompressed body is often wrong, and must be ignored (MS-OXRTFCP 2.2.3.1).
+        if compressed.get(8..12) == Some(b"MELA") {
+            return output.parse_bytes(compressed.get(16..).unwrap_or_default(), Format::Rtf);
+        }
         let rtf = compressed_rtf::decompress_rtf(&compressed)
             .map_err(|error| ExtractError::damaged("RTF body", error))?;
         // The library returns each byte as one character.
@@ -401,7 +405,7 @@ fn select_recipient_field(recipient_type: i64) -> fn(String) -> Field {
     }
 }
 
-fn get_charset(code_page: u16) -> Option<&'static str> {
+pub(crate) fn get_charset(code_page: u16) -> Option<&'static str> {
     codepage::to_encoding(code_page).map(Encoding::name)
 }
 

@@ -21,6 +21,7 @@ const RECIPIENT_TABLE_NODE: u32 = 0x12;
 const ATTACHED_OBJECT: u32 = 0x3701_000d;
 const ATTACHED_BYTES: u32 = 0x3701_0102;
 const ATTACHMENT_METHOD: u32 = 0x3705_0003;
+const MESSAGE_CODE_PAGE: u32 = 0x3ffd_0003;
 const METHOD_BY_VALUE: u32 = 1;
 const METHOD_MESSAGE: u32 = 5;
 /// The GUIDs, the entries and the strings of the names of properties.
@@ -35,6 +36,8 @@ pub(super) struct Item {
     pub streams: Streams,
     pub date: Option<DateTime>,
     pub identity: blake3::Hash,
+    /// That of its strings that are not in Unicode.
+    pub code_page: Option<u16>,
     /// Those of the parts that it lacks.
     pub errors: Vec<io::Error>,
 }
@@ -43,6 +46,7 @@ struct ItemWriter<'a> {
     reader: &'a mut dyn NodeReader,
     streams: Streams,
     hasher: blake3::Hasher,
+    code_page: Option<u16>,
     /// The identifiers in the PST file of the named properties, in the order of their new ones.
     named_properties: IndexSet<u32>,
     errors: Vec<io::Error>,
@@ -54,14 +58,15 @@ pub(super) fn read_item(
     node: Node,
     name_map: &Properties,
 ) -> io::Result<Item> {
-    let (streams, hasher, named_properties, errors) = Default::default();
-    let mut writer = ItemWriter { reader, streams, hasher, named_properties, errors };
+    let (streams, hasher, code_page, named_properties, errors) = Default::default();
+    let mut writer = ItemWriter { reader, streams, hasher, code_page, named_properties, errors };
     let date = writer.write_message(node, Path::new(""), 0)?;
     writer.write_name_map(name_map);
     Ok(Item {
         streams: writer.streams,
         date,
         identity: writer.hasher.finalize(),
+        code_page: writer.code_page,
         errors: writer.errors,
     })
 }
@@ -79,6 +84,10 @@ impl ItemWriter<'_> {
         }
         let heap = Heap::read(self.reader, node, &mut self.errors)?;
         let mut properties = heap.read_properties(self.reader, &mut self.errors)?;
+        if depth == 0 {
+            let value = properties.get(&MESSAGE_CODE_PAGE).and_then(|value| read_u32(value, 0));
+            self.code_page = value.map(|value| value as u16);
+        }
         // Two characters may precede the subject, and give the length of a prefix such as `Re: `.
         for (tag, width) in [(0x0037_001e, 1), (0x0037_001f, 2)] {
             let subject =

@@ -17,12 +17,14 @@ use self::properties::{Heap, Properties};
 use crate::binary::read_u32;
 use crate::error::{ExtractError, Result};
 use crate::limits::MAX_NESTING_DEPTH;
+use crate::mail::outlook::get_charset;
 use crate::output::Output;
-use crate::plain_text::{decode_file, decode_utf16};
+use crate::plain_text::{decode_labeled, decode_utf16};
 use crate::storage::build_compound_file;
 
 const FOLDER_NODE: u32 = 0x02;
 const MESSAGE_NODE: u32 = 0x04;
+const FOLDER_NAME: u32 = 0x3001;
 const STORE_ID: u32 = 0x21;
 const NAME_MAP_ID: u32 = 0x61;
 const ROOT_FOLDER_ID: u32 = 0x122;
@@ -45,8 +47,8 @@ pub(super) struct PstItem {
 pub(super) struct PstReader<'a> {
     reader: Box<dyn NodeReader + 'a>,
     messages: std::vec::IntoIter<Node>,
-    /// The ID of the parent, and the name.
-    folders: HashMap<u32, (u32, String)>,
+    /// The ID of the parent, and the properties with the name.
+    folders: HashMap<u32, (u32, Properties)>,
     name_map: Properties,
     errors: Vec<io::Error>,
 }
@@ -74,28 +76,34 @@ impl<'a> PstReader<'a> {
                     top_id = properties.get(&TOP_FOLDER).and_then(|entry| read_u32(entry, 20))
                 }
                 NAME_MAP_ID => name_map = properties,
-                id => _ = folders.insert(id, (node.parent_id, decode_folder_name(&properties))),
+                id => {
+                    let names = properties.into_iter().filter(|(tag, _)| tag >> 16 == FOLDER_NAME);
+                    folders.insert(id, (node.parent_id, names.collect()));
+                }
             }
         }
         folders.retain(|&id, _| id != ROOT_FOLDER_ID && Some(id as usize) != top_id);
         Ok(Self { reader, messages: nodes.into_iter(), folders, name_map, errors })
     }
 
-    fn build_folder_path(&self, id: u32) -> String {
+    /// A folder has no code page of its own, so `code_page` is that of an item in it.
+    fn build_folder_path(&self, id: u32, code_page: Option<u16>) -> String {
         let folders = std::iter::successors(self.folders.get(&id), |(parent_id, _)| {
             self.folders.get(parent_id)
         });
-        let mut names =
-            Vec::from_iter(folders.take(MAX_NESTING_DEPTH).map(|(_, name)| name.as_str()));
+        let decode_name = |(_, properties): &(_, _)| decode_folder_name(properties, code_page);
+        let mut names = Vec::from_iter(folders.take(MAX_NESTING_DEPTH).map(decode_name));
         names.reverse();
         names.join("/")
     }
 }
 
-fn decode_folder_name(properties: &Properties) -> String {
+fn decode_folder_name(properties: &Properties, code_page: Option<u16>) -> String {
     match (properties.get(&0x3001_001f), properties.get(&0x3001_001e)) {
         (Some(name), _) => decode_utf16(name),
-        (_, Some(name)) => decode_file(name).unwrap_or_default(),
+        (_, Some(name)) => {
+            decode_labeled(name, code_page.and_then(get_charset)).unwrap_or_default()
+        }
         _ => "(unnamed)".into(),
     }
 }
@@ -110,8 +118,9 @@ impl Iterator for PstReader<'_> {
             ))));
         }
         let node = self.messages.next()?;
-        let folder = self.build_folder_path(node.parent_id);
         let item = read_item(&mut *self.reader, node, &self.name_map);
+        let code_page = item.as_ref().ok().and_then(|item| item.code_page);
+        let folder = self.build_folder_path(node.parent_id, code_page);
         let item = item.map_err(|error| {
             describe_damage(format!("an item in {folder:?} is unreadable ({error})"))
         });

@@ -243,3 +243,14 @@ fn exchange_names_get_the_smtp_address_of_the_same_person() {
     ]);
     assert_eq!(extract_bytes("a.msg", file).fields.from, ["Ada <ada@firm.example>"]);
 }
+
+#[test]
+fn uncompressed_rtf_body_is_read_whatever_size_it_states() {
+    let rtf = br"{\rtf1 The indemnity is capped}";
+    let size = (rtf.len() as u32 + 12).to_le_bytes();
+    let file = build_compound_file(&[
+        ("__properties_version1.0", vec![0; 32]),
+        ("__substg1.0_10090102", [&size[..], &size, b"MELA", &[0; 4], rtf].concat()),
+    ]);
+    assert_phrases(&extract_bytes("a.msg", file), &["indemnity is capped"], &[]);
+}

@@ -141,3 +141,14 @@ fn damaged_part_is_reported_and_the_rest_is_read() {
     assert!(!summary.is_complete && members[0].folders == ["Inbox/(unnamed)"]);
     assert_warns(&extract_bytes("a.pst", &build_pst(0)[..2000]), "damaged PST");
 }
+
+#[test]
+fn ansi_folder_name_has_the_code_page_of_its_item() {
+    let mut writer = PstWriter::new();
+    let folder = writer.write_properties(vec![(0x3001_001e, b"Wys\xb3ane".into())], Vec::new());
+    writer.add_node(0x8022, 0x122, folder);
+    let code_page = (0x3ffd_0003, 1250_u32.to_le_bytes().into());
+    let item = writer.write_properties(vec![encode_string(0x1000, "cover"), code_page], Vec::new());
+    writer.add_node(0x20_0024, 0x8022, item);
+    assert_eq!(split_file(&writer.finish(), false).0[0].folders, ["Wysłane"]);
+}

@@ -104,3 +104,16 @@ fn adjacent_deletions_of_two_authors_are_also_separate_words() {
         assert_phrases(&extract_bytes(name, file), &["tenant may", "should pay"], &[]);
     }
 }
+
+#[test]
+fn text_before_all_changes_is_indexed_whole() {
+    let join_words = |name: &str| Vec::from_iter((0..80).map(|n| format!("{name}{n}"))).join(" ");
+    let (before, after) = (join_words("b"), join_words("a"));
+    let page = format!("<p>{before} <del>best</del><ins>reasonable</ins> {after}</p>");
+    let rtf = format!(r"{{\rtf1 {before} {{\deleted best}}{{\revised reasonable}} {after}}}");
+    let original = format!("{before} best {after}");
+    for extraction in [extract_bytes("a.rtf", rtf), extract_bytes("a.html", page)] {
+        assert_phrases(&extraction, &[&original], &[]);
+        assert!(!extraction.text.contains('\u{fdd4}'));
+    }
+}

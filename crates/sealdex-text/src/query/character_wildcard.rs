@@ -13,7 +13,7 @@ use super::pattern::Pattern;
 use super::tree::Query;
 use crate::fold::{fold_words, is_letter, is_letter_or_digit, is_mark};
 use crate::limits::MAX_QUERY_WORDS;
-use crate::spelling::{ALPHABETS, find_alphabet};
+use crate::spelling::{ALPHABETS, EDIT_ALPHABETS, find_alphabet, list_wildcard_spellings};
 use crate::term::{Term, can_be_word, is_internal, is_label_only};
 
 /// Takes the place of `?` while the operand is lowered. It is a letter that folding keeps.
@@ -32,7 +32,7 @@ pub(super) fn add_character_wildcards(source: &str, lowered: Lowered) -> Lowered
         true => replace_wildcards(word),
         false => word.to_owned(),
     }));
-    match (lowered, lower_wildcards(&marked, MAX_QUERY_WORDS, list_spellings)) {
+    match (lowered, lower_wildcards(&marked, MAX_QUERY_WORDS, list_frozen_spellings)) {
         (Err(SyntaxProblem::UnsupportedWildcard), expanded) => expanded,
         (Ok(text), Ok(expanded)) if is_quoted_text(source, &text) => {
             Ok(join_readings(text, expanded))
@@ -60,6 +60,13 @@ pub(super) fn add_checked_wildcards(source: &str, lowered: Lowered, word_limit: 
         if !is_internal(term.as_bytes()) && fold_words(term) != term {
             return Ok(Vec::new());
         }
+        let list_spellings = |term: &str| {
+            let parts = Vec::from_iter(term.split(PLACEHOLDER));
+            let parts = Some(parts).filter(|parts| parts.len() <= MAX_WILDCARDS_PER_WORD + 1);
+            parts
+                .and_then(|parts| list_wildcard_spellings(&parts))
+                .ok_or(SyntaxProblem::UnsupportedWildcard)
+        };
         let mut spellings = list_spellings(term)?;
         let stem = term.trim_end_matches(PLACEHOLDER);
         if has_mixed_uses && stem.len() < term.len() && !stem.is_empty() {
@@ -109,7 +116,7 @@ fn mark_wildcards(source: &str, is_quoted: bool) -> Result<String, SyntaxProblem
         let folded = fold_words(word);
         let letters = folded.chars().filter(|&next| is_letter(next));
         word.matches('?').count() <= MAX_WILDCARDS_PER_WORD
-            && find_alphabet(&*ALPHABETS, letters).is_some()
+            && find_alphabet(&*EDIT_ALPHABETS, letters).is_some()
     };
     let mut marked = String::new();
     for chunk in source.split_inclusive(char::is_whitespace) {
@@ -184,8 +191,9 @@ fn lower_wildcards(
     Ok(Operand { query, pattern: operand.pattern.map(expand_pattern), word_count })
 }
 
-/// Returns `term` with each character of its script in place of each placeholder.
-fn list_spellings(term: &str) -> Result<Vec<Term>, SyntaxProblem> {
+/// Returns `term` with each character of its script in place of each placeholder, as stored
+/// holds have it.
+fn list_frozen_spellings(term: &str) -> Result<Vec<Term>, SyntaxProblem> {
     // A capital is the tag of a field.
     let letters = term
         .chars()

@@ -3,7 +3,7 @@
 use super::character_wildcard::add_checked_wildcards;
 use super::edit_distance::add_edit_distance;
 use super::existence::add_existence;
-use super::extensions::{Lowered, add_finer_labels, add_mail_fields};
+use super::extensions::{Lowered, add_compact_days, add_finer_labels, add_mail_fields};
 use super::grammar::Grammar;
 use super::lexer::Syntax;
 use super::operand::lower_operand;
@@ -74,6 +74,7 @@ impl Dialect {
 
     fn lower_storable_form(self, source: &str) -> Lowered {
         let mut lowered = add_finer_labels(source, lower_operand(source, Syntax::Current));
+        lowered = add_compact_days(source, lowered);
         if self.get_grammar().has_mail_fields() {
             lowered = add_mail_fields(source, lowered);
         }

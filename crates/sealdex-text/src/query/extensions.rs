@@ -5,9 +5,10 @@ use super::lexer::Syntax;
 use super::operand::{Operand, lower_field, normalize_operand, trim_final_punctuation};
 use super::tree::Query;
 use super::typed_label::split_typed_label;
-use crate::label::QUOTES;
+use crate::date::{format_day, parse_period};
+use crate::label::{QUOTES, split_any_label};
 use crate::range_terms::{list_date_terms, list_terms_within};
-use crate::term::{Field, HAS_OCR};
+use crate::term::{Field, HAS_OCR, is_internal};
 
 pub(super) type Lowered = Result<Operand, SyntaxProblem>;
 
@@ -45,6 +46,31 @@ pub(super) fn add_finer_labels(source: &str, lowered: Lowered) -> Lowered {
         None => Vec::new(),
     };
     Ok(add_alternatives(operand, terms.into_iter().map(Query::Term)))
+}
+
+/// Extends a range of days or months to the labels that spell a day without separators, as a wide one does.
+pub(super) fn add_compact_days(source: &str, lowered: Lowered) -> Lowered {
+    let operand = lowered?;
+    let is_listed =
+        |(name, value): (&str, &str)| is_range(value) && !name.eq_ignore_ascii_case("date");
+    let mut labels = Vec::new();
+    if split_operand(source).is_some_and(is_listed) {
+        operand.query.visit_leaves(&mut |leaf| {
+            // `matter:1042-01` is no month.
+            if let Query::Term(label) = leaf
+                && let Some((name, value)) =
+                    split_any_label(label).filter(|_| !is_internal(label.as_bytes()))
+                && (value.starts_with("19") || value.starts_with("20"))
+                && let Some(days) = parse_period(value).filter(|_| value.contains('-'))
+            {
+                labels
+                    .extend(days.map(|day| format!("{name}:{}", format_day(day).replace('-', ""))));
+            }
+        });
+    }
+    labels.sort_unstable();
+    labels.dedup();
+    Ok(add_alternatives(operand, labels.into_iter().map(Query::from_term)))
 }
 
 pub(super) fn get_mail_field(name: &str) -> Option<Field> {

@@ -45,6 +45,17 @@ pub(super) fn build_highlight_pattern(query: &Query) -> Pattern {
 
 /// Like [`find_matches`], given the result of [`build_highlight_pattern`].
 pub(super) fn find_pattern_matches(pattern: &Pattern, text: &str) -> Vec<Range<usize>> {
+    // A word of another part is no neighbor.
+    if has_negation(pattern) && text.contains(PART_SEPARATOR) {
+        let mut start = 0;
+        let parts = text.split(PART_SEPARATOR).flat_map(|part| {
+            let offset = start;
+            start += part.len() + PART_SEPARATOR.len_utf8();
+            let matches = find_pattern_matches(pattern, part).into_iter();
+            matches.map(move |range| offset + range.start..offset + range.end)
+        });
+        return parts.collect();
+    }
     if pattern.get_parts().is_empty() {
         return Vec::new();
     }
@@ -64,6 +75,10 @@ pub(super) fn find_pattern_matches(pattern: &Pattern, text: &str) -> Vec<Range<u
         }
     }
     matches
+}
+
+fn has_negation(pattern: &Pattern) -> bool {
+    matches!(pattern, Pattern::NotNear { .. }) || pattern.get_parts().iter().any(has_negation)
 }
 
 fn collect_patterns(query: &Query, patterns: &mut Vec<Pattern>) {
@@ -184,6 +199,7 @@ mod tests {
             ("$500 usc", &["500", "U. S. C"]),
             ("契約", &["契約"]),
             ("\"end note\"", &[]),
+            ("end NOT w/3 note", &["end"]),
         ] {
             let matches = find_matches(&parse_query(query).unwrap(), text);
             assert_eq!(

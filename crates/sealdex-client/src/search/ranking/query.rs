@@ -9,7 +9,7 @@ use sealdex_scheme::keys::{KeywordDigest, LookupKeys};
 use sealdex_scheme::ranking::{MAX_RANKED_TERMS, RankedTerm};
 use sealdex_text::extract_words;
 use sealdex_text::query::{Pattern, Query};
-use sealdex_text::spelling::count_leading_spellings;
+use sealdex_text::spelling::{count_leading_spellings, count_leading_wildcard_spellings};
 use sealdex_text::term::{Term, can_be_word, is_internal, strip_title_tag};
 use sealdex_text::word_forms::count_leading_forms;
 use serde::{Deserialize, Serialize};
@@ -211,9 +211,11 @@ fn create_term<'a>(
     Some(RankedTerm { words, is_prefix, is_alternative, is_joint: false })
 }
 
-/// Returns how many of the leading `terms` stand for one word, as its forms or its close spellings.
+/// Returns how many of the leading `terms` stand for one word, as its forms or its spellings.
 fn count_leading_variants<'a>(terms: impl Iterator<Item = &'a str> + Clone) -> usize {
-    count_leading_forms(terms.clone()).max(count_leading_spellings(terms.map(strip_tag)))
+    let counts =
+        [count_leading_forms(terms.clone()), count_leading_wildcard_spellings(terms.clone())];
+    counts.into_iter().fold(count_leading_spellings(terms.map(strip_tag)), usize::max)
 }
 
 /// Iterates over the leading `parts` that are terms.

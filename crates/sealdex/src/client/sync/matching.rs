@@ -548,7 +548,13 @@ impl<'a> Matcher<'a> {
         let birth_times: HashSet<_> =
             unplaced.map(|&index| evidence.entries[index].state.birth_time).collect();
         for (index, ChangedFile { file, own_entry }) in evidence.files.iter().enumerate() {
-            if own_entry.is_some_and(|own| has_other_birth_time(file, &evidence.entries[own]))
+            // Its messages show that a mailbox continues its own document.
+            let has_other_origin = |own: usize| {
+                has_other_birth_time(file, &evidence.entries[own])
+                    && !(is_container(&evidence.entries[own])
+                        && get_overlap(evidence, index, own) == Overlap::Partial)
+            };
+            if own_entry.is_some_and(has_other_origin)
                 && birth_times.contains(&file.state.birth_time)
             {
                 matching.displaced_files.insert(index);
