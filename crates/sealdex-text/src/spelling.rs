@@ -34,7 +34,9 @@ pub(crate) static EDIT_ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
 /// Returns what each letter or digit of the script of the folded `characters` folds to, such as `ss` for `ß`.
 fn list_foldings(characters: impl Iterator<Item = char> + Clone) -> Option<Vec<String>> {
     static LONG_FOLDINGS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
-        let foldings = ('ß'..='ž').map(|letter| fold_words(&letter.to_string()));
+        // As `th`, this letter would give many English words a second wildcard.
+        let letters = ('ß'..='ž').filter(|&letter| letter != 'þ');
+        let foldings = letters.map(|letter| fold_words(&letter.to_string()));
         foldings
             .filter(|own| own.len() > 1 && own.bytes().all(|byte| byte.is_ascii_lowercase()))
             .collect()

@@ -256,7 +256,7 @@ mod tests {
             (Language::English, "use uses used using", "us"),
             (Language::English, "hope hopes hoped hoping", "hop hopping"),
             (Language::English, "sue sues sued suing", "suit"),
-            (Language::English, "add adds added adding", "ad"),
+            (Language::English, "add adds added adding", "aid"),
             (Language::English, "staff staffs staffed", "stay"),
             (Language::English, "boycott boycotted boycotting", "boy"),
             (Language::English, "alias aliases", "alien"),

@@ -139,7 +139,7 @@ impl<'a> PlanCheck<'a> {
         format!("`sealdex add {}{options}{suffix}`", quote_path(&file.path))
     }
 
-    fn format_move_command(&self, index: usize, document: &EntryDocument) -> String {
+    fn format_move_command(&self, index: usize, document: &EntryDocument, options: &str) -> String {
         let Relations { evidence, matching, .. } = self.relations;
         let ChangedFile { file, own_entry } = &evidence.files[index];
         // A container that has moved on must follow its file first.
@@ -150,7 +150,7 @@ impl<'a> PlanCheck<'a> {
         });
         let suffix = if replaces_container { REPLACE_OPTIONS } else { "" };
         let (path, id) = (quote_path(&file.path), quote_word(&document.id));
-        format!("`sealdex add {path} --moved-from {id}{suffix}`")
+        format!("`sealdex add {path}{options} --moved-from {id}{suffix}`")
     }
 
     fn check_lost_directory(&self, index: usize, _: &Action) -> Option<String> {
@@ -181,7 +181,7 @@ impl<'a> PlanCheck<'a> {
             "it has the bytes of {:?}, whose path has a file that may be its own former one; add \
              both paths in one command, or run {} to delete its former document",
             origin.id,
-            self.format_move_command(index, origin)
+            self.format_move_command(index, origin, "")
         ))
     }
 
@@ -293,7 +293,7 @@ impl<'a> PlanCheck<'a> {
         let containers =
             entries.iter().take(MAX_PRINTED_CONTAINERS).map(|&entry| evidence.get_document(entry));
         let describe = |container: &EntryDocument| {
-            (format!("{:?}", container.id), self.format_move_command(index, container))
+            (format!("{:?}", container.id), self.format_move_command(index, container, ""))
         };
         let (ids, commands): (Vec<_>, Vec<_>) = containers.map(describe).unzip();
         format!(
@@ -334,7 +334,7 @@ impl<'a> PlanCheck<'a> {
             "it may be the {adjective} {:?}, or another file that must not get the label {label}; run \
              {} if it is that file, or else {}",
             document.id,
-            self.format_move_command(index, document),
+            self.format_move_command(index, document, ""),
             self.format_command(file, " --allow-missing-labels")
         ))
     }
@@ -366,7 +366,7 @@ impl<'a> PlanCheck<'a> {
             "it is the former {:?}, whose path has another file, which must not get the label {label} \
              unless it is the next version; run {}, and then `sealdex add {}{keywords}` if it is",
             document.id,
-            self.format_move_command(index, document),
+            self.format_move_command(index, document, ""),
             quote_path(&new_file.path)
         ))
     }
@@ -386,7 +386,10 @@ impl<'a> PlanCheck<'a> {
         let label = label.or_else(|| document.keywords.iter().find(|old| !labels.contains(old)))?;
         let move_advice = match is_adopted {
             true => {
-                format!(", or run {} if it is that file", self.format_move_command(index, document))
+                format!(
+                    ", or run {} if it is that file",
+                    self.format_move_command(index, document, "")
+                )
             }
             false => String::new(),
         };
@@ -411,10 +414,22 @@ impl<'a> PlanCheck<'a> {
             stored_labels.into_iter().flatten().filter(|label| choice.labels.contains(label));
         let keywords =
             String::from_iter(carried.map(|label| format!(" --keyword={}", quote_word(label))));
-        choice.find_refusal(
-            |options| self.format_command(file, &format!("{options}{keywords}")),
-            file,
-        )
+        let format_command = |options: &str| match self.find_hidden_move(index) {
+            Some(document) => self.format_move_command(index, document, options),
+            None => self.format_command(file, &format!("{options}{keywords}")),
+        };
+        choice.find_refusal(format_command, file)
+    }
+
+    /// Returns the document that moves to the file, if a command for one file would not find
+    /// that: only its messages identify a mailbox, or the file at the former path has the same birth time.
+    fn find_hidden_move(&self, index: usize) -> Option<&'a EntryDocument> {
+        let Relations { evidence, matching, .. } = self.relations;
+        let Origin::Moved(origin) = matching.origins[index] else { return None };
+        let (entry, occupant) = (&evidence.entries[origin], matching.get_occupant(origin));
+        let is_hidden = is_container(entry) && entry.key.content != self.get_file(index).content
+            || occupant.is_some_and(|own| self.get_file(own).has_birth_time(&entry.state));
+        entry.document.as_ref().filter(|_| is_hidden && self.options.moved_from.is_none())
     }
 }
 
