@@ -109,3 +109,19 @@ def test_file_that_is_edited_to_the_former_text_of_another_gets_no_label(cluster
     write_file(acme_path, "strategy")
     cluster.try_cli("add", drive, "--sync")
     check_behavior(not cluster.search_ids("strategy client:beta"), "the file has the label")
+
+
+def test_deleted_file_does_not_end_the_requirement_of_a_vanished_rule(cluster, drive):
+    cluster.run_cli("delete", drive / "forms/letter.txt")
+    (drive / "intake/acme").rename(drive / "acme")
+    (drive / "forms/letter.txt").rename(drive / "acme/letter.txt")
+    write_file(drive / "acme/strategy.txt", "strategy")
+    for _ in range(3):
+        assert "sealdex rule remove" in cluster.try_cli("add", drive, "--sync").stderr
+    write_file(drive / "events/picnic.txt", "picnic")
+    write_file(drive / "acme/drafts/offer.txt", "offer")
+    cluster.try_cli("add", drive, "--sync")
+    assert cluster.search_ids("strategy|offer|picnic") == {str(drive / "events/picnic.txt")}
+    cluster.run_cli("add", drive / "acme", "--sync", "--keyword=client:acme")
+    cluster.run_cli("add", drive, "--sync")
+    assert len(cluster.search_ids("strategy|offer client:acme")) == 2

@@ -185,3 +185,12 @@ def test_message_in_ansi_strings_inherits_a_wall(cluster, add_file, walled_key):
     assert not cluster.search_ids("forty", api_key=walled_key)
     add_file("eve/mail.pst", build_pst(convert_to_ansi(message)))
     check_secret_is_hidden(cluster, walled_key)
+
+
+@known_bug("pst-item-loses-multi-valued-properties")
+def test_distribution_list_is_found_by_its_member(cluster):
+    entry_id = bytes(24) + "Zelda\0SMTP\0zelda@cartel.example\0".encode("utf-16le")
+    members = {MESSAGE_CLASS: "IPM.DistList", 0x80001102: struct.pack("<II", 1, 8) + entry_id}
+    cluster.upload_file("a.pst", build_pst(build_message("Pricing", "list") | members))
+    assert cluster.search_ids("pricing")
+    check_behavior(cluster.search_ids("zelda"), "the member is not indexed")

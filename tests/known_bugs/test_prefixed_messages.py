@@ -18,3 +18,14 @@ def test_copy_with_a_prefix_inherits_the_wall(cluster, directory, walled_key, na
     cluster.try_cli("add", write_file(directory / "public" / name, prefix + MESSAGE), "--sync")
     visible_ids = cluster.search_ids("rebate", api_key=walled_key)
     check_behavior(not visible_ids, visible_ids)
+
+
+def test_emlx_copy_of_a_deleted_message_is_not_stored(cluster, directory):
+    path = write_file(directory / "mail/a.eml", MESSAGE)
+    cluster.run_cli("add", path.parent, "--public")
+    cluster.run_cli("delete", path)
+    write_file(
+        directory / "mail/copy.emlx", b"%d\n%s<?xml?><plist></plist>" % (len(MESSAGE), MESSAGE)
+    )
+    assert cluster.try_cli("add", path.parent, "--sync").returncode
+    assert not cluster.search_ids("rebate")

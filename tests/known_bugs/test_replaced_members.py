@@ -80,8 +80,22 @@ def test_copy_of_an_edited_walled_member_is_restricted(cluster, directory, walle
     add_archive(cluster, path, entries, "--sync")
     assert cluster.search_ids("prices") and not cluster.search_ids("rebate", api_key=walled_key)
     add_archive(cluster, directory / "second/b.zip", entries | {"c.txt": "tea"}, "--sync")
+    cluster.run_cli("add", write_file(directory / "third/a.txt", "rebate prices"), "--sync")
+    assert cluster.get_labels(directory / "third/a.txt") == ["unverified client:acme"]
     visible_ids = cluster.search_ids("rebate", api_key=walled_key)
     check_behavior(not visible_ids, visible_ids)
+
+
+def test_removed_label_of_a_sole_member_does_not_return(cluster, directory, walled_key):
+    path, entries = directory / "first/a.zip", {"a.txt": "rebate", "b.txt": "lunch"}
+    add_archive(cluster, path, entries, "--keyword=client:acme")
+    cluster.run_cli("add", path.parent, "--sync")
+    path = path.rename(path.with_name("b.zip"))
+    cluster.run_cli("add", path.parent, "--sync")
+    cluster.run_cli("label", path, "--remove=client:acme")
+    add_archive(cluster, path, {"b.txt": "lunch"}, "--sync")
+    add_archive(cluster, directory / "second/a.zip", entries | {"c.txt": "tea"}, "--sync")
+    assert cluster.search_ids("rebate", api_key=walled_key)
 
 
 def test_copy_inherits_while_all_stored_equals_are_walled(cluster, directory, walled_key):

@@ -36,3 +36,12 @@ def test_deleted_file_that_is_edited_behind_its_copy_stays_deleted(cluster, driv
     write_file(path, "settlement")
     cluster.try_cli("add", drive, "--sync")
     check_behavior(not cluster.search_ids("settlement"), "the edited file is stored")
+
+
+def test_walled_file_that_is_edited_behind_its_copy_stays_hidden(cluster, drive, walled_key):
+    path = drive / "open/exhibit-1.txt"
+    path.rename(drive / "open/draft.txt").write_text("settlement, amended")
+    write_file(path, "settlement")
+    for _ in range(2):
+        assert "draft.txt" in cluster.try_cli("add", drive, "--sync").stderr
+        assert not cluster.search_ids("settlement", api_key=walled_key)
