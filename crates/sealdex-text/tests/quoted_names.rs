@@ -41,7 +41,10 @@ fn range_after_a_quoted_name_lists_its_labels() {
         [r#""Matter No":09..10"#, r#""matter no":09|"matter no":10"#],
         [r#"+"401k":2018..2019"#, r#""401k":2018|"401k":2019"#],
         [r#"a -"m&a":x1..2"#, "a -(m&a:x1|m&a:x2|m&a:x01|m&a:x02)"],
-        [r#""due on":2002-08-31..2002-09-01"#, r#""due on":2002-08-31|"due on":2002-09-01"#],
+        [
+            r#""due on":2002-08-31..2002-09-01"#,
+            r#""due on":2002-08-31|"due on":2002-09-01|"due on":20020831|"due on":20020901"#,
+        ],
     ] {
         let labels = parse_query(range).unwrap().replace_leaves(&|leaf, _| match leaf {
             Query::Term(term) if is_range_term(term) => Query::from_constant(false),
