@@ -25,6 +25,7 @@ use crate::containers::{
     ContainerRequest, HistoryRecorder, RelatedRecords, set_container_preconditions,
 };
 use crate::holds::HoldTable;
+use crate::memory::RecordCharge;
 use crate::record::Record;
 use crate::snapshot::{LoggedOperation, Resolution, Snapshot};
 use crate::{Attempt, Client, Error, Restriction, Result};
@@ -188,6 +189,8 @@ impl Client {
             if !is_refused {
                 continue;
             } else if let (&[hash], None) = (update.hashes, &turn) {
+                // The record that it has read is not charged while it waits.
+                update.cache.lock().retain(|_, record| !RecordCharge::is_required(record.0.len()));
                 turn = Some(self.0.contended_documents.lock_document(hash).await);
             } else if rand::random() {
                 // Only an immediate round can overtake a writer that never pauses. A backoff thins
@@ -277,7 +280,7 @@ impl Client {
             }
             result
         };
-        let Versions { index, mut records, mut resolution, holds } =
+        let Versions { index, mut records, mut resolution, holds, memory: _memory } =
             self.0.snapshots.retry_read(read_versions).await?;
         containers.begin_round(&mut records, &holds);
         let byte_count: usize = records.values().map(|record| record.0.len()).sum();

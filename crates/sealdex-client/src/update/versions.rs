@@ -12,6 +12,7 @@ use super::request::{Dependency, Records, UpdateRequest};
 use crate::cluster::run_concurrently;
 use crate::content_check::{ContentCandidates, find_content_candidates, may_have_content};
 use crate::holds::HoldTable;
+use crate::memory::{LookupMemory, MEMORY_PER_RECORD_BYTE, RecordCharge};
 use crate::ownership::{TestedVersion, test_versions};
 use crate::read::TailLookup;
 use crate::record::relation::ROLE_TERMS;
@@ -19,6 +20,8 @@ use crate::snapshot::{CatalogView, LoggedOperation, Resolution, RunView};
 use crate::{Client, Restriction, Result};
 
 const MAX_CONCURRENT_READS: usize = 64;
+/// An update that derives a record from a stored one also holds the new one, encoded and encrypted.
+const COPIES_PER_DERIVED_RECORD: usize = 4;
 
 /// The documents of an update at `index`.
 pub(crate) struct Versions {
@@ -27,6 +30,8 @@ pub(crate) struct Versions {
     /// Omits the documents in the tail, whose versions in runs are already hidden.
     pub resolution: Resolution,
     pub holds: Arc<HoldTable>,
+    /// Covers `records`, and the update that is derived from them.
+    pub memory: RecordCharge,
 }
 
 type LiveVersions<'a> = HashMap<DocumentHash, (&'a RunView, u32)>;
@@ -36,8 +41,9 @@ impl Client {
     /// again, so that writes during the reads do not make readers refuse the update.
     pub(crate) async fn read_versions(&self, update: &UpdateRequest<'_>) -> Result<Versions> {
         let cluster = &self.0.cluster;
-        let mut is_last_lookup = false;
+        let (mut is_last_lookup, mut memory) = (false, LookupMemory::default());
         loop {
+            memory.reserve_missing().await?;
             let TailLookup { index, catalog, records, sealed } =
                 self.search_cached_tail(update.hashes).await?;
             let holds = self.0.holds.load_table(cluster)?;
@@ -48,6 +54,9 @@ impl Client {
                     .await;
             }
             let mut records = Records::from_iter(records);
+            if !memory.try_cover(self.estimate_update_memory(update, &records, &live).await?) {
+                continue;
+            }
             let mut reads = Vec::new();
             for (hash, (run, ordinal)) in live {
                 let location = (run.run.id, ordinal);
@@ -63,10 +72,35 @@ impl Client {
             let is_complete = reads.is_empty() || is_last_lookup;
             records.extend(run_concurrently(MAX_CONCURRENT_READS, reads).await?);
             if is_complete {
-                return Ok(Versions { index, records, resolution, holds });
+                return Ok(Versions {
+                    index,
+                    records,
+                    resolution,
+                    holds,
+                    memory: memory.into_charge(),
+                });
             }
             is_last_lookup = true;
         }
+    }
+
+    /// Returns the memory that `update` needs for `tail_records` and the records of `sealed`. It decodes
+    /// one at a time.
+    async fn estimate_update_memory(
+        &self,
+        update: &UpdateRequest<'_>,
+        tail_records: &Records,
+        sealed: &LiveVersions<'_>,
+    ) -> Result<usize> {
+        let mut sizes = Vec::from_iter(tail_records.values().map(|record| record.0.len()));
+        for &(run, ordinal) in sealed.values() {
+            sizes.push(run.estimate_record_bytes(&self.0.cluster, ordinal).await?);
+        }
+        let held_bytes = match update.dependency {
+            Dependency::Request(_) => sizes[tail_records.len()..].iter().sum(),
+            _ => COPIES_PER_DERIVED_RECORD * sizes.iter().sum::<usize>(),
+        };
+        Ok(held_bytes + MEMORY_PER_RECORD_BYTE * sizes.into_iter().max().unwrap_or(0))
     }
 
     /// Removes the `versions` whose replacement by `operations` neither a rule nor a hold can forbid,
