@@ -73,10 +73,7 @@ def send_import_without_end(cluster, body, headers):
 
 
 @pytest.mark.parametrize("is_by_query", [False, True])
-@pytest.mark.parametrize(
-    "label",
-    ["matter:7", pytest.param("matter:8", marks=known_bug("import-undoes-restricted-delete"))],
-)
+@pytest.mark.parametrize("label", ["matter:7", "matter:8"])
 def test_import_keeps_a_delete_that_could_have_removed_its_version(
     cluster, walled_key, is_by_query, label
 ):
@@ -96,6 +93,18 @@ def test_import_keeps_a_delete_that_could_have_removed_its_version(
                 cluster.request_json("DELETE", f"/v1/documents/{line['id']}", api_key=walled_key)
         assert send_end() == 200
     assert cluster.get_labels("walled") == ["client:acme"]
+    check_behavior(cluster.get_labels("erased") is None, "the deleted document has returned")
+
+
+@known_bug("import-undoes-restricted-delete")
+@pytest.mark.parametrize("query", ["matter:7 OR matter:8", "version"])
+def test_import_keeps_a_delete_whose_query_matches_its_version_otherwise(cluster, query):
+    cluster.put_document("erased", "first version", ["matter:7"])
+    lines = [{"id": "erased", "keywords": ["matter:8"], "text": "second version"}]
+    headers = {"Authorization": f"Bearer {cluster.api_key}"}
+    with send_import_without_end(cluster, encode_lines(lines), headers) as send_end:
+        cluster.request_json("POST", "/v1/delete-by-query", {"query": query, "expected_count": 1})
+        assert send_end() == 200
     check_behavior(cluster.get_labels("erased") is None, "the deleted document has returned")
 
 

@@ -1,21 +1,25 @@
-# An import undoes a restricted delete if its line has other labels
+# An import undoes a restricted delete if its line matches for another reason
 
-Found by a model tester.
+Found by a model tester. **Open** in part.
 
-**How it shows.** A caller with a wall or a rule, or a deletion by query, deletes a document while an import runs. The document returns if its
-line has other labels than the deleted version, although that delete could have removed it too. If the rule or the query tests words, any
-difference is enough.
+**How it shows.** A caller with a rule, or a deletion by query, deletes a document while an import runs. The document returns although that delete could have removed
+the line too, if the line has other labels than the deleted version and:
 
-**Cause.** The log has a hash of what the delete read, but not its rule or its query. The import cannot evaluate either, and prefers storing a
-line to dropping one that the deleter was not allowed to remove.
+- it matches by another grant or alternative, or has other walled labels;
+- the match needs a negation, a pattern or over two labels, or the caller's key has a `deny` of its own;
+- or the walls have changed since.
 
-**Why it stays.** Seals now record the kind of each write, but a kind does not say which versions a delete covers. These were analyzed, and none was built:
+If the rule or the query tests words, any difference is enough.
+
+**Cause.** The log has 16 bytes about the delete, but not its rule or its query. The import prefers storing a line to dropping one that the deleter was not allowed to remove.
+
+**What was tried.** Those bytes now [cover a line with the same walled labels and the labels that matched](../fixed/updates/import-undoes-delete-of-equal-labels.md). The kind of a
+write, which seals record, does not say which versions a delete covers. These were analyzed, and not built:
 
 | Considered | Objection |
 |---|---|
 | Logging the rule or the query | A rule can have thousands of walls, and its size would show servers who deletes |
 | Logging the caller's name and the version of the access settings | A signed-in caller's groups come from its token, and a query has no name |
-| Logging hashes of the few labels that made the deleted version match | It covers a line with further labels, but not one that another grant or alternative allows |
 | Omitting every line after such a delete | A walled user could then drop the line of a document that it may not remove |
 
-**Test.** `test_import_keeps_a_delete_that_could_have_removed_its_version` in `tests/known_bugs/test_job_histories.py`, marked as expected to fail for other labels.
+**Test.** `test_import_keeps_a_delete_whose_query_matches_its_version_otherwise` in `tests/known_bugs/test_job_histories.py`, marked as expected to fail.

@@ -24,6 +24,7 @@ use crate::file_entry::{
     invert_digest, parse_message_name,
 };
 use crate::record::Record;
+use crate::record::history::History;
 use crate::record::relation::{FamilyRole, MEMBER_SEPARATOR, Role, WAS_UNREAD};
 use crate::snapshot::RowView;
 use crate::{Error, Result, build_unverified_label};
@@ -147,7 +148,7 @@ fn describe_member(
 ) -> (StoredVersion, StoredDetails) {
     let details = record.get_details().unwrap_or_default();
     let own_labels = record.subtract_labels(template);
-    let given_folders = record.get_history().given_folders;
+    let History { given_folders, was_whole, .. } = record.get_history();
     let folders = own_labels
         .iter()
         .filter(|label| label.starts_with(FOLDER_PREFIX) && !given_folders.contains(label));
@@ -167,7 +168,7 @@ fn describe_member(
             !is_in_mailbox || !is_folder_label(label) || given_folders.contains(label)
         }),
         given_folders,
-        is_whole: record.get_relation().is_none_or(|relation| relation.family_role.is_none()),
+        was_whole: was_whole || record.get_relation().is_none_or(|own| own.family_role.is_none()),
         own_labels,
         has_protection: count_protections(record) > count_protections(template)
             || !template.subtract_labels(record).is_empty(),

@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use sealdex_protocol::limits::MAX_MATCH_BATCH_BYTES;
+use sealdex_protocol::version::Version;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Grammar;
 use sealdex_text::{ExtractedText, LabelSelection};
@@ -255,7 +256,11 @@ impl ContainerSplit {
             }
             body.set_relation(Relation { role, family_role, ..Relation::default() });
             let document = Document { id, keywords: labels.added, body };
-            let history = History { given_folders: labels.given_folders, ..History::default() };
+            let was_whole = placement.was_in_message
+                && family_role == Some(FamilyRole::Parent)
+                && client.has_cluster_version(Version::V11);
+            let history =
+                History { given_folders: labels.given_folders, was_whole, ..History::default() };
             let encode = move || {
                 let (record, uploaded) = encode_member(&client, &template, document)?;
                 Ok::<_, Error>((record.replace_history(history), uploaded))

@@ -14,7 +14,7 @@
 //! | A put or a delete | omits the line, unless a hold covers the line's version | skips the document |
 //! | A put by a writer who may not remove walled labels | the same, if the walls are unchanged and the line has no walled label or exactly those of the put. Otherwise the line replaces the document | skips the document |
 //! | One that depended on the stored version: a label change, a condition, a query, or a caller with a wall or a rule | omits the line if that write saw the line's version. Otherwise the line replaces the document, as in a first attempt | changes the document if it still matches |
-//! | A delete by a rule or a query that tests only labels | omits the line if it has the labels of the deleted version | changes the document if it still matches |
+//! | A delete by a rule or a query that tests only labels | omits the line if it passes the [`LabelTest`](crate::restriction::LabelTest) of the deleted version | changes the document if it still matches |
 //! | Another import | either may win | changes the document if it still matches |
 //!
 //! The line of a member is omitted after the deletion or the move of its container, and never
@@ -61,14 +61,15 @@ impl LoggedWrite {
         &self,
         record: &Record,
         line_version: Option<&VersionId>,
-        walls: &WallLabels,
+        tracker: &ConcurrentWrites,
     ) -> bool {
+        let (keys, walls) = (&tracker.snapshots.cluster.keys, &tracker.walls);
         let is_satisfied = match self.precondition {
             Precondition::None => true,
             Precondition::Version(version) => {
                 Some(&version) == line_version || version == record.compute_version_id()
             }
-            Precondition::Labels(digest) => digest == record.compute_label_digest(),
+            Precondition::Labels(test) => test.is_passed(keys, walls, record),
             Precondition::Walls(digest) => walls.allows_logged_put(digest, record),
         };
         let lacks_content = || record.get_role().get_deleted_content_hash().is_some();
@@ -220,7 +221,7 @@ impl ConcurrentWrites {
                 writes.get(&hash).cloned().unwrap_or_else(|| self.list_earlier_writes(hash));
             listed.iter().any(|write| {
                 write.kind == WriteKind::ContentDeletion
-                    && write.replaces_record(record, None, &self.walls)
+                    && write.replaces_record(record, None, self)
             }) && holds.check_replacement(record, None).is_ok()
         });
         Ok(deleted.map(|(hash, _)| hash).collect())
@@ -256,7 +257,7 @@ impl ConcurrentWrites {
         for (hash, (record, listed)) in last_records {
             if listed
                 .iter()
-                .any(|write| write.replaces_record(record, line_versions.get(&hash), &self.walls))
+                .any(|write| write.replaces_record(record, line_versions.get(&hash), self))
                 && holds.check_replacement(record, None).is_ok()
             {
                 replaced.push(hash);

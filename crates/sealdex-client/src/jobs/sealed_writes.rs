@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Cluster, ObjectWriter, Payload, run_blocking, run_concurrently};
 use crate::record::deserialize_later_field;
-use crate::restriction::WallDigest;
+use crate::restriction::{LabelTest, WallDigest};
 use crate::snapshot::{LoggedOperation, LoggedUpdate, Precondition};
 use crate::{Error, Result};
 
@@ -94,7 +94,7 @@ fn encode_precondition(precondition: Precondition) -> (u8, [u8; 16]) {
         Precondition::None => (0, [0; 16]),
         Precondition::Version(version) => (1, version),
         Precondition::Walls(WallDigest(bytes)) => (2, bytes),
-        Precondition::Labels(digest) => (3, digest),
+        Precondition::Labels(test) => (3, test.to_bytes()),
     }
 }
 
@@ -103,7 +103,7 @@ fn decode_precondition(encoded: (u8, [u8; 16])) -> Precondition {
         (0, _) => Precondition::None,
         (1, version) => Precondition::Version(version),
         (2, bytes) => Precondition::Walls(WallDigest(bytes)),
-        (_, digest) => Precondition::Labels(digest),
+        (_, bytes) => Precondition::Labels(LabelTest::from_bytes(bytes)),
     }
 }
 

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct History {
     /// The `folder:` labels that a request has given to this member, and not its file.
     pub given_folders: Vec<String>,
+    /// Whether this expanded message was stored whole before, so that its attachments are not new.
+    pub was_whole: bool,
     /// The earlier bytes of this container whose held members it still has, oldest first. A restore
     /// keeps them, and an import does not.
     pub predecessors: Vec<Predecessor>,

@@ -32,13 +32,6 @@ impl Record {
         *hash.as_bytes().first_chunk().expect("32 bytes")
     }
 
-    /// Returns a hash of the labels alone.
-    pub fn compute_label_digest(&self) -> [u8; 16] {
-        let mut labels = self.list_labels();
-        labels.sort_unstable();
-        *blake3::hash(&codec::encode(&labels)).as_bytes().first_chunk().expect("32 bytes")
-    }
-
     /// Returns a hash of all that a backup has of the document, except for its labels.
     pub fn compute_body_hash(&self) -> [u8; 16] {
         let record = self.upgrade();

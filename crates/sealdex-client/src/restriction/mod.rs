@@ -1,6 +1,7 @@
 //! Keyword rules that limit which documents a caller may access, and which labels it may remove.
 
 mod keyword_set;
+mod label_test;
 mod missing_labels;
 mod version_test;
 mod wall_labels;
@@ -20,6 +21,7 @@ use sealdex_text::term::is_range_term;
 use self::keyword_set::build_walls;
 pub(crate) use self::keyword_set::list_denials;
 pub use self::keyword_set::{KeywordSet, SharedSets};
+pub(crate) use self::label_test::{LabelRule, LabelTest};
 pub(crate) use self::version_test::VersionTest;
 pub(crate) use self::wall_labels::WallDigest;
 pub use self::wall_labels::WallLabels;

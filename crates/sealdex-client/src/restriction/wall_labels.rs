@@ -89,6 +89,10 @@ impl WallLabels {
         self.0.read().counts.is_empty()
     }
 
+    pub(super) fn contains_term(&self, term: &str) -> bool {
+        self.0.read().counts.contains_key(term)
+    }
+
     /// Whether a wall denies any meaning of `label`.
     pub(super) fn contains_label(&self, label: &str) -> bool {
         list_deniable_labels(label).iter().any(|meaning| self.0.read().counts.contains_key(meaning))

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::row_table::{Row, RowVersion, hash_row_key};
 use crate::record::{Record, VersionId};
-use crate::restriction::WallDigest;
+use crate::restriction::{LabelTest, WallDigest};
 
 /// The operations of one batch.
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,8 +71,8 @@ pub(crate) enum Precondition {
     Version(VersionId),
     /// Those that this put takes out of no wall.
     Walls(WallDigest),
-    /// Those with this [`Record::compute_label_digest`]. It needs cluster version 11.
-    Labels([u8; 16]),
+    /// Those that pass this test. It needs cluster version 11.
+    Labels(LabelTest),
 }
 
 impl Precondition {
@@ -95,8 +95,8 @@ enum EncodedChange {
     ReplaceVersion(Record, VersionId),
     Import(Record),
     PutWithinWalls(Record, WallDigest),
-    DeleteLabeled([u8; 16]),
-    ReplaceLabeled(Record, [u8; 16]),
+    DeleteLabeled(LabelTest),
+    ReplaceLabeled(Record, LabelTest),
 }
 
 impl From<EncodedOperation> for LoggedOperation {
@@ -114,9 +114,9 @@ impl From<EncodedOperation> for LoggedOperation {
                 (Some(record), Precondition::Walls(walls), None)
             }
             EncodedChange::DeleteVersion(version) => (None, Precondition::Version(version), None),
-            EncodedChange::DeleteLabeled(digest) => (None, Precondition::Labels(digest), None),
-            EncodedChange::ReplaceLabeled(record, digest) => {
-                (Some(record), Precondition::Labels(digest), None)
+            EncodedChange::DeleteLabeled(test) => (None, Precondition::Labels(test), None),
+            EncodedChange::ReplaceLabeled(record, test) => {
+                (Some(record), Precondition::Labels(test), None)
             }
             EncodedChange::PutRow(row) => (None, Precondition::None, Some(row)),
         };
@@ -134,13 +134,13 @@ impl From<LoggedOperation> for EncodedOperation {
             (Some(record), _, Precondition::Walls(walls)) => {
                 EncodedChange::PutWithinWalls(record, walls)
             }
-            (Some(record), _, Precondition::Labels(digest)) => {
-                EncodedChange::ReplaceLabeled(record, digest)
+            (Some(record), _, Precondition::Labels(test)) => {
+                EncodedChange::ReplaceLabeled(record, test)
             }
             (Some(record), _, Precondition::None) => EncodedChange::Put(record),
             (None, Some(row), _) => EncodedChange::PutRow(row),
             (None, None, Precondition::Version(version)) => EncodedChange::DeleteVersion(version),
-            (None, None, Precondition::Labels(digest)) => EncodedChange::DeleteLabeled(digest),
+            (None, None, Precondition::Labels(test)) => EncodedChange::DeleteLabeled(test),
             (None, None, _) => EncodedChange::Delete,
         };
         Self(operation.hash, operation.superseded, change)

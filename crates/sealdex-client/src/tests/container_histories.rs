@@ -1,13 +1,17 @@
 //! A model of imports whose containers and members arrive in any order, between other requests.
 //!
-//! Whatever the order, the result is that of the whole import followed by those requests.
+//! Whatever the order, the result is that of the whole import followed by those requests. Other tests
+//! of what a container or a member records follow the model.
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use rand::prelude::*;
+use sealdex_text::ExtractedText;
 
-use super::containers::{add_container, change_labels, export_documents};
+use super::containers::{add_container, change_labels, export_documents, open_split};
 use super::*;
+use crate::document::hash_content;
 
 const CONTAINER_COUNT: usize = 12;
 const STAGE_COUNT: usize = 3;
@@ -145,4 +149,51 @@ async fn run_import_model(kind: ImportKind) {
 async fn import_of_containers_ends_as_if_it_had_preceded_the_concurrent_requests() {
     let kinds = [ImportKind::Chunks, ImportKind::Batches, ImportKind::Requests];
     futures::future::join_all(kinds.map(|kind| Box::pin(run_import_model(kind)))).await;
+}
+
+#[tokio::test]
+async fn interrupted_first_expansion_keeps_an_attachment_whose_duplicate_was_deleted() {
+    let (_servers, client) = start_cluster(1).await;
+    add_container(&client, "box", "message", "lease").await;
+    let mut body =
+        Body::from_extracted_file("box".into(), Bytes::from("expanded"), Default::default());
+    body.mark_as_container(None);
+    body.apply_copy_rules(true);
+    client.put_document(Document { body, ..create_document("box", "all") }).await.unwrap();
+    let summarize_member = |key: &str, family_role| MemberSummary {
+        key: key.into(),
+        path: key.into(),
+        content_hash: hash_content(key.as_bytes()),
+        family_role: Some(family_role),
+        ..MemberSummary::default()
+    };
+    let family = [
+        MemberSummary {
+            other_hashes: vec![hash_content(b"lease message")],
+            duplicate_key: Some([1; 16]),
+            message_keys: vec![[1; 16]],
+            has_identity: true,
+            ..summarize_member("message", FamilyRole::Parent)
+        },
+        summarize_member("message!/terms", FamilyRole::Attachment),
+    ];
+    for stored_count in [1, 2] {
+        let mut split = open_split(&client, "box").await;
+        split.match_members(family.to_vec(), Default::default()).await.unwrap();
+        let members = family[..stored_count].iter().map(|summary| {
+            let extracted =
+                ExtractedText { duplicate_key: summary.duplicate_key, ..Default::default() };
+            let (name, content) =
+                (format!("box/{}", summary.key), Bytes::from(summary.key.clone()));
+            SplitMember {
+                summary: summary.clone(),
+                is_copy_of_deleted: summary.family_role == Some(FamilyRole::Attachment),
+                has_deleted_part: false,
+                inherited_labels: Vec::new(),
+                body: async { Ok::<_, Error>(Body::from_extracted_file(name, content, extracted)) },
+            }
+        });
+        split.store_members(members.collect()).await.unwrap();
+    }
+    assert_eq!(search_ids(&client, "all").await, ["box!/message", "box!/message!/terms"]);
 }

@@ -18,6 +18,7 @@ use super::labels::{LabelChange, LabelTerms};
 use super::request::{Dependency, RecordCache, Records, UpdateRequest};
 use crate::cluster::{POLL_INTERVAL, run_blocking};
 use crate::containers::MemberDeletions;
+use crate::restriction::LabelTest;
 use crate::snapshot::{LoggedOperation, Precondition};
 use crate::{Attempt, Client, Error, Job, JobKind, Progress, RequestDigest, Restriction, Result};
 
@@ -416,7 +417,8 @@ impl Selection {
             let Some(new_version) = new_version else { continue };
             let mut operation = LoggedOperation::new(hash, new_version);
             if operation.record.is_none() && tests_only_labels {
-                operation.precondition = Precondition::Labels(record.compute_label_digest());
+                operation.precondition =
+                    Precondition::Labels(LabelTest::from_query(&self.query, record));
             }
             operations.push(operation);
         }

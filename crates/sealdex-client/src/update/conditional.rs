@@ -301,7 +301,7 @@ impl Client {
             run_blocking(8 * byte_count + 256 * update.hashes.len(), {
                 let restriction = update.restriction.clone();
                 let holds = (!is_analysis).then(|| holds.clone());
-                let basis = DecisionBasis::new(&self.0.cluster, dependency);
+                let basis = DecisionBasis::new(self, dependency);
                 let recorder = HistoryRecorder::new(&self.0.cluster, index);
                 move || {
                     let related = (!is_analysis).then(|| RelatedRecords::extract(&mut records));

@@ -19,4 +19,4 @@ Before it omits the container's line, it deletes the members that are stored. A 
 
 **Test.** `delete_of_a_container_that_an_import_has_yet_to_store_includes_its_members`, for bulk imports, which restores use, and for batches.
 `label_or_delete_of_a_container_just_before_a_publication_reaches_its_members` forces the delete between a plan and its publication.
-[The members outlast the reply](../../open/early-delete-leaves-members.md) until the job reaches that line.
+The members then outlasted the reply until the job reached that line, which [a later fix](../updates/early-delete-leaves-members.md) ended.

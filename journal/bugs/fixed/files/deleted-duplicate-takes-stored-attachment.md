@@ -7,7 +7,8 @@ A model tester found this.
 
 **Cause.** `match_attachments` found no stored attachment, and so took it for new content, to which the deletion of a copy applies.
 
-**Fix.** No such deletion applies to an attachment of a message that is stored whole. It still inherits the labels of its copies. By the code, a split that is
-interrupted between the batch of the message and that of the attachment still omits it.
+**Fix.** No such deletion applies to an attachment of a message that is stored whole. It still inherits the labels of its copies. After `finalize`, the expanded
+message records that it was whole, so that a split which is interrupted before the attachment still stores it.
 
-**Test.** `test_renamed_message_keeps_its_attachment_after_a_duplicate_is_deleted` in `tests/known_bugs/test_displaced_members.py`.
+**Test.** `test_renamed_message_keeps_its_attachment_after_a_duplicate_is_deleted` in `tests/known_bugs/test_displaced_members.py`, and
+`interrupted_first_expansion_keeps_an_attachment_whose_duplicate_was_deleted` in `crates/sealdex-client/src/tests/container_histories.rs`.

@@ -77,8 +77,8 @@ pub(in crate::containers) struct StoredVersion {
     pub folder_labels: Vec<String>,
     /// The folder labels that a request has given it.
     pub given_folders: Vec<String>,
-    /// Whether it is in no family, so that its attachments are part of it.
-    pub is_whole: bool,
+    /// Whether its attachments are part of it, or were before its expansion.
+    pub was_whole: bool,
     /// Whether one of them does not follow from the file.
     pub has_own_label: bool,
     /// Whether it has an inherited wall or a kept hold that its container lacks, or lacks a label
@@ -111,7 +111,7 @@ pub(in crate::containers) struct Placement {
     pub stored: Option<usize>,
     /// Whether the container has had its content, so that no deletion of a copy applies.
     pub is_same_content: bool,
-    /// Whether it is an attachment that its stored message has had, so that no deletion of a copy applies.
+    /// Whether the container has had its family as one message, so that no deletion of a copy applies.
     pub was_in_message: bool,
     /// The members that it is a copy or an attachment of. It gets their labels.
     pub sources: Vec<usize>,

@@ -240,12 +240,16 @@ impl<'a> Matcher<'a> {
         self.match_group(&entries, &candidates);
         let versions = message.iter().flat_map(|own| own.stored.iter().chain(&own.sources));
         let was_in_message = versions.filter_map(|&index| self.get_version(index)).any(|old| {
-            old.is_whole
+            old.was_whole
                 && (root.summary.other_hashes.contains(&old.content_hash)
                     || old
                         .duplicate_key
                         .is_some_and(|key| root.summary.message_keys.contains(&key)))
         });
+        // The message records that, because an interrupted split has replaced it before its attachments.
+        if let Some(Decision::Store(message)) = &mut self.decisions[root.index] {
+            message.was_in_message = was_in_message;
+        }
         for entry in &entries {
             let Some(Decision::Store(mut placement)) = self.decisions[entry.index].clone() else {
                 continue;
