@@ -5,6 +5,7 @@
 //! - It shares neither threads nor a queue with merges.
 //! - If it is [overdue](super::seal_schedule), another client seals the same updates beside it.
 
+use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::version::Version;
 use sealdex_replica::Maintenance;
@@ -50,8 +51,11 @@ impl Indexer {
 
     /// Returns `false` if another client has claimed the seal's `task`, or has sealed instead.
     pub(super) async fn run_seal(&self, task: Task) -> Result<bool> {
-        let Some(session) = self.claim_seal(task).await? else { return Ok(false) };
+        let Some(session) = self.claim_seal(task.clone()).await? else { return Ok(false) };
         let (cluster, id) = (&self.cluster, session.id);
+        if let Task::HedgeSeal(SessionId(overdue_session)) = task {
+            tracing::info!(task = "seal", overdue_session, "hedging an overdue seal");
+        }
         self.claim_delay.reset();
         let sealed_index = cluster.read_state(|state| state.catalog.sealed_index);
         let is_closed =

@@ -123,3 +123,15 @@ async fn segment_makes_no_server_nearly_full_while_another_has_space() {
         assert_eq!(write_and_check(&cluster, 1000).await.unwrap(), expected);
     }
 }
+
+#[tokio::test]
+async fn slow_server_is_left_to_repair_and_gets_nothing_of_the_next_segment() {
+    let cluster = MockCluster::start(5).await;
+    cluster.set_fault(&[2], Fault::Delay(Duration::from_secs(4)));
+    assert_eq!(write_and_check(&cluster, 1000).await.unwrap(), [1, 3]);
+    cluster.set_fault(&[2], Fault::Delay(Duration::ZERO));
+    assert_eq!(write_and_check(&cluster, LARGE_LENGTH).await.unwrap(), [1, 3]);
+    // The replicas that an upload needs do not depend on that hint.
+    cluster.set_fault(&[1, 4, 5], Fault::Refuse);
+    assert_eq!(write_and_check(&cluster, 1000).await.unwrap(), [2, 3]);
+}
