@@ -69,7 +69,7 @@ impl BuildTarget {
 }
 
 /// A segment that awaits its upload.
-struct BuiltSegment<'a> {
+pub(super) struct BuiltSegment<'a> {
     id: SegmentId,
     weight: u64,
     file: SegmentFile,
@@ -242,8 +242,8 @@ impl Indexer {
             if !needs_segment {
                 return Ok(None);
             }
-            let run = (id, key_epoch);
-            self.build_segment(session, run, shard, located, weighted_pair_count).await.map(Some)
+            let (run, segment) = ((id, key_epoch), (SegmentId::generate(), shard));
+            self.build_segment(session, run, segment, located, weighted_pair_count).await.map(Some)
         };
         // The memory is released when both of these have been dropped.
         let (data_memory, segment_memory) = (build_memory.clone(), build_memory);
@@ -313,30 +313,16 @@ impl Indexer {
         Ok(())
     }
 
-    /// Builds the segment of `records` under a new ID and stores `replica_count` replicas.
-    pub(super) async fn write_segment(
-        &self,
-        session: SessionId,
-        run: (RunId, u32),
-        shard: Shard,
-        records: LocatedRecords,
-        weighted_pair_count: u64,
-        replica_count: usize,
-    ) -> Result<SegmentLayout> {
-        let built = self.build_segment(session, run, shard, records, weighted_pair_count).await?;
-        self.upload_segment(session, shard, built, replica_count).await
-    }
-
-    async fn build_segment(
+    /// Builds the segment `id` of `records`. No other build may use that ID.
+    pub(super) async fn build_segment(
         &self,
         session: SessionId,
         (run, key_epoch): (RunId, u32),
-        shard: Shard,
+        (id, shard): (SegmentId, Shard),
         records: LocatedRecords,
         weighted_pair_count: u64,
     ) -> Result<BuiltSegment<'_>> {
         let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
-        let id = SegmentId::generate();
         let keys = self.cluster.keys.derive_run_keys(run, key_epoch)?;
         let options = self.config.get_build_options();
         let mut memory = self.workers.reserve_memory(weight).await?;
@@ -364,7 +350,7 @@ impl Indexer {
         Ok(BuiltSegment { id, weight, file, _memory: memory })
     }
 
-    async fn upload_segment(
+    pub(super) async fn upload_segment(
         &self,
         session: SessionId,
         shard: Shard,

@@ -18,6 +18,7 @@ mod publish;
 mod purge;
 mod purge_schedule;
 mod rebalancing;
+mod rebuild;
 mod reencryption;
 mod relocation;
 mod resident_set;
@@ -225,12 +226,6 @@ impl Indexer {
             .iter()
             .filter(|member| member.state.is_target())
             .count()
-    }
-
-    fn is_segment_lost(&self, run: &RunView) -> bool {
-        run.run.has_segment()
-            && !run.is_outdated()
-            && !self.cluster.servers.has_usable_replica(&run.run.segment)
     }
 
     /// Whether builds and transfers yield to searches. Without a segment, searches wait for them.

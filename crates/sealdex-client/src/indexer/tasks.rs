@@ -1,19 +1,15 @@
-//! Merges and rebuilds. Each returns `None` or `false` if another client has claimed it.
+//! Merges. Each returns `None` or `false` if another client has claimed it.
 
 use std::sync::Arc;
 
+use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Rejection, Task};
-use sealdex_protocol::limits::SEGMENT_REPLICAS;
-use sealdex_protocol::{RunId, SessionId};
-use sealdex_replica::Maintenance;
 use sealdex_scheme::keys::DocumentHash;
 
-use super::build::{BuildTarget, LocatedRecords, count_weighted_pairs};
-use super::footprint::InputSize;
+use super::build::{BuildTarget, count_weighted_pairs};
 use super::merge_passes::{MergedRuns, sort_live_records};
 use super::policy::{self, MergePlan};
 use super::publish::{PendingPublication, Replaced};
-use super::workers::MAX_SMALL_WEIGHT;
 use super::{Indexer, get_purge_point};
 use crate::Result;
 use crate::cluster::{SessionGuard, run_blocking, run_concurrently};
@@ -120,58 +116,6 @@ impl Indexer {
         let _memory = self.reserve_merge_memory(&plan.inputs).await?;
         let merge = async { self.publish_if_claimed(self.prepare_merge(plan).await?).await };
         self.watch_task("merge", merge).await
-    }
-
-    /// Builds a new segment for a run from its records. Its ordinals and deletion set stay valid.
-    ///
-    /// A run that is too heavy for this client's memory is merged into several instead.
-    pub async fn rebuild_segment(&self, id: RunId) -> Result<bool> {
-        let catalog = self.snapshots.load_catalog().await?;
-        if let Some(run) = catalog.get_run(id)
-            && let InputSize { weight, document_count: 2.., .. } = InputSize::from_run(run)
-            && weight > self.workers.get_max_build_weight()
-        {
-            if !self.is_segment_lost(run) {
-                return Ok(false);
-            }
-            let (inputs, depth) = (vec![id], run.run.shard.depth);
-            drop(catalog);
-            let plan = MergePlan { inputs, depth, weight, is_purge: false, is_paced: false };
-            return self.merge_runs(&plan).await;
-        }
-        drop(catalog);
-        let _memory = self.reserve_merge_memory(&[id]).await?;
-        let Some(session) = self.cluster.log.claim_task(Task::Rebuild(id)).await? else {
-            return Ok(false);
-        };
-        let catalog = self.load_latest_catalog().await?;
-        let Some(run) = catalog.get_run(id).filter(|run| self.is_segment_lost(run)) else {
-            return Ok(false);
-        };
-        self.watch_task("rebuild", self.replace_segment(&session, run)).await.map(|()| true)
-    }
-
-    pub async fn replace_segment(&self, session: &SessionGuard, run: &RunView) -> Result<()> {
-        let records = LocatedRecords(run.read_records(&self.cluster).await?);
-        // Searches wait for a large upload, so servers make the other replicas afterwards.
-        let is_large = run.descriptor.pair_count > MAX_SMALL_WEIGHT;
-        let segment = self
-            .write_segment(
-                session.id,
-                (run.run.id, run.descriptor.get_key_epoch()),
-                run.run.shard,
-                records,
-                run.descriptor.count_weighted_pairs(),
-                if is_large { 1 } else { SEGMENT_REPLICAS },
-            )
-            .await?;
-        let command = Maintenance::ReplaceSegment {
-            session: session.id,
-            previous: run.run.segment.id,
-            segment,
-        };
-        self.cluster.propose_command(command).await??;
-        Ok(())
     }
 
     pub async fn publish_if_claimed(&self, pending: Option<PendingPublication>) -> Result<bool> {

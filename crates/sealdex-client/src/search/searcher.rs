@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use futures::FutureExt;
 use sealdex_scheme::ranking::Weights;
+use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 use sealdex_transport::waits::inherit_timeline;
@@ -28,6 +29,7 @@ use super::scatter::{Division, PartService, Scatter, ScatteredSearch};
 use super::scope::Scope;
 use super::workload::Workload;
 use crate::Result;
+use crate::formula::get_pattern;
 use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
 
 /// A search that has yet to get its results in `scope`.
@@ -86,8 +88,10 @@ impl Searcher {
                     shared_evaluator.prefetch_parts(parts, expected.get_local_view());
                 }
                 async move {
-                    let outcomes =
-                        context.snapshots.retry_read(|| context.execute_batch(&searches)).await?;
+                    let outcomes = context
+                        .snapshots
+                        .retry_search(false, || context.execute_batch(&searches))
+                        .await?;
                     context.snapshots.record_barrier(start_time);
                     let pending = searches.iter().zip(outcomes).map(|((_, plan), batched)| {
                         PendingSearch { scope: plan.scope, batched, prefetched: prefetched.clone() }
@@ -255,7 +259,9 @@ impl Searcher {
             }
             let _permit = searcher.large_searches.acquire_permit(weight, "this gateway").await?;
             let mut has_barrier = search.is_batchable;
-            let attempts = snapshots.retry_read(|| {
+            let has_text = (search.query)
+                .has_leaf(|leaf| matches!(leaf, Query::Prefix(_)) || get_pattern(leaf).is_some());
+            let attempts = snapshots.retry_search(has_text, || {
                 let (batched, prefetched) = (batched.take(), prefetched.take());
                 let needs_barrier = !take(&mut has_barrier);
                 async move {

@@ -14,8 +14,8 @@ use super::plan::SearchPlan;
 use super::round::{Reply, Round};
 use super::scope::Scope;
 use super::text_plan::MAX_INTERACTIVE_BYTES;
-use crate::Result;
 use crate::snapshot::{CatalogView, run_on_large_runtime};
+use crate::{Error, Result};
 
 /// One search awaits at most this much. More would queue on the gateway's link, ahead of the
 /// replies to small searches (`journal/measurements/text-lists-at-full-size.md`).
@@ -143,6 +143,14 @@ async fn search_segments(
         for (search_index, (run_index, search)) in searches.iter_mut().enumerate() {
             let run = &catalog.runs[*run_index];
             let index = run.get_text_index().expect("a group has only runs with a segment");
+            if !index.has_lists {
+                let reason = format!(
+                    "phrases and prefixes need the text lists of segment {}, which are being \
+                     rebuilt; retry later, or search for whole words",
+                    run.run.segment.id
+                );
+                return Err(Error::Unavailable { reason });
+            }
             match step {
                 Some(step) => {
                     search.search_documents(index, queries, step.locate_documents(run.get_table()))

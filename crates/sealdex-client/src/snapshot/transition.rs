@@ -16,7 +16,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
+use sealdex_scheme::segment::is_interim_segment;
 
 use sealdex_protocol::state::TailEntry;
 use sealdex_transport::runtimes::get_large_runtime;
@@ -24,14 +25,16 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{CatalogView, Snapshots};
-use crate::Result;
 use crate::cluster::{POLL_INTERVAL, retry_operation};
+use crate::{Error, Result};
 
 /// A transition lasts at least this long, so that other clients have probably ended theirs too.
 const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
 /// A snapshot cannot drop sealed updates while it keeps a replaced catalog. It adds at most one byte
 /// of records for this many bytes of the memory budget.
 const BUDGET_BYTES_PER_KEPT_BYTE: u64 = 16;
+/// A lost segment up to this size is usually rebuilt before the retries of a search end.
+const MAX_AWAITED_SEGMENT_BYTES: u64 = 64 << 20;
 
 impl Snapshots {
     /// Makes later snapshots use the replica's catalog or a newer one.
@@ -75,6 +78,29 @@ impl Snapshots {
             })
         })
         .await
+    }
+
+    /// Like [`Self::retry_read`], for searches, which read text lists if `has_text`. They fail at once
+    /// while only a long rebuild can help: their retries would hold the connections and slots of gets.
+    pub async fn retry_search<T, F: Future<Output = Result<T>>>(
+        &self,
+        has_text: bool,
+        mut attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        let end_retries = move |result| match result {
+            Err(Error::Unavailable { .. }) if self.awaits_rebuild(has_text) => Ok(result),
+            result => result.map(Ok),
+        };
+        self.retry_read(|| attempt().map(end_retries)).await?
+    }
+
+    fn awaits_rebuild(&self, has_text: bool) -> bool {
+        let catalog = self.cluster.read_state(|state| state.catalog.clone());
+        catalog.iter_segment_runs().map(|run| &run.segment).any(|segment| {
+            (has_text && is_interim_segment(&segment.id.0))
+                || (segment.length > MAX_AWAITED_SEGMENT_BYTES
+                    && !self.cluster.servers.has_usable_replica(segment))
+        })
     }
 
     /// Records that the snapshot has applied `entries`, and moved from the catalog of `previous_version`

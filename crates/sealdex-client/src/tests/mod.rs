@@ -51,6 +51,7 @@ mod query_properties;
 mod races;
 mod ranking;
 mod rebalancing;
+mod rebuilds;
 mod reindexing;
 mod residents;
 mod restores;

@@ -271,7 +271,8 @@ impl<'a> BarrierCalls<'a> {
             self.needs_more_digests = true;
             return Ok(());
         }
-        if Instant::now() >= self.deadline {
+        if Instant::now() >= self.deadline && !(self.is_download && log.downloads.is_in_progress())
+        {
             return Err(describe_missing_quorum());
         }
         if elapsed >= REPORT_INTERVAL {

@@ -141,6 +141,7 @@ mod ciphers;
 mod columns;
 mod cross_tags;
 mod error;
+mod interim;
 mod random;
 mod reader;
 mod scratch;
@@ -154,6 +155,7 @@ pub use build::{
     SourceText, SpillOptions, Vocabulary, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
+pub use interim::{is_interim_segment, mark_interim_segment};
 pub use reader::{
     Clause, Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SegmentReader,
 };

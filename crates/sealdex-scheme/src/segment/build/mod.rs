@@ -30,6 +30,7 @@ use self::text::TextStore;
 pub use self::vocabulary::Vocabulary;
 use super::attachment::{join_sections, write_parts};
 use super::ciphers::SegmentCiphers;
+use super::interim::is_interim_segment;
 use super::summary::Summary;
 use super::text::names::TextCiphers;
 use crate::facets::encode_facet_section;
@@ -144,7 +145,10 @@ impl PreparedSegment {
             let (min_count, spill) = (options.min_common_phrase_count, options.spill.clone());
             let (resident, text) = rayon::join(
                 || build_resident_section(ciphers, &index),
-                || text::build_text_lists(text_ciphers, source, &index, min_count, spill),
+                || match is_interim_segment(&segment_id) {
+                    true => text::build_date_directory(text_ciphers, source),
+                    false => text::build_text_lists(text_ciphers, source, &index, min_count, spill),
+                },
             );
             (index, ranking, resident, text)
         };

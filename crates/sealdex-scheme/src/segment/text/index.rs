@@ -24,6 +24,7 @@ use crate::keys::Keys;
 use crate::ordinals::OrdinalSet;
 use crate::segment::ciphers::Keyword;
 use crate::segment::error::SchemeError;
+use crate::segment::interim::is_interim_segment;
 
 /// The keys and the directory of one segment's text lists.
 pub struct TextIndex {
@@ -31,6 +32,8 @@ pub struct TextIndex {
     pub(super) directory: TextDirectory,
     pub(super) block_bytes: usize,
     dictionary: AnyDictionary,
+    /// Unset in an interim segment, in which no search ever finds its lists.
+    pub has_lists: bool,
 }
 
 enum AnyDictionary {
@@ -61,7 +64,9 @@ impl TextIndex {
             let (directory, dictionary) = postcard::from_bytes(section).expect(WELL_FORMED);
             (directory, AnyDictionary::Hashed(dictionary), TEXT_BLOCK_BYTES)
         };
-        Self { ciphers: TextCiphers::new(keys, segment_id), directory, block_bytes, dictionary }
+        let (ciphers, has_lists) =
+            (TextCiphers::new(keys, segment_id), !is_interim_segment(segment_id));
+        Self { ciphers, directory, block_bytes, dictionary, has_lists }
     }
 
     /// Consumes the reply to `request` from `reply`, and verifies it.

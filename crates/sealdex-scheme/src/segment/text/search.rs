@@ -123,7 +123,7 @@ impl TextSearch {
     pub fn find_lists(&mut self, index: &TextIndex, queries: &[TextQuery]) -> bool {
         self.cache.block_bytes = index.block_bytes;
         // A pass looks up every word of a prefix, so one in each round would take quadratic time.
-        if self.cache.has_missing_blocks() {
+        if self.cache.has_missing_blocks() || !index.has_lists {
             return self.has_found_lists();
         }
         for (state, query) in self.queries.iter_mut().zip(queries) {

@@ -68,10 +68,38 @@ pub(super) fn build_text_lists(
     drop((tokens, irregular_records));
 
     directory.common_phrases = collector.list_common_phrases();
+    encode_directory(directory, collector, Some(words))
+}
+
+/// Like [`build_text_lists`], without any list. The directory has only the documents' dates.
+pub(super) fn build_date_directory(
+    ciphers: &TextCiphers,
+    source: &impl SegmentSource,
+) -> (Vec<u8>, TextStore) {
+    let document_count = source.document_count();
+    let mut directory = TextDirectory { document_count, ..TextDirectory::default() };
+    for ordinal in 0..document_count {
+        let Some(text) = source.get_text(ordinal) else { continue };
+        for (dates, days) in directory.dates.iter_mut().zip([text.own_days, text.file_days]) {
+            dates.extend(days.into_iter().map(|day| (day, ordinal)));
+        }
+    }
+    for dates in &mut directory.dates {
+        dates.sort_unstable();
+        dates.dedup();
+    }
+    encode_directory(directory, ListCollector::new(0, 0, Spill::new(&ciphers.keys, None)), None)
+}
+
+fn encode_directory(
+    directory: TextDirectory,
+    collector: ListCollector,
+    words: Option<&Words>,
+) -> (Vec<u8>, TextStore) {
     let store = TextStore::new(collector);
     let dictionary = Dictionary {
         shape: store.get_shape(),
-        numbered_words: words.list_numbered_words(),
+        numbered_words: words.map(Words::list_numbered_words).unwrap_or_default(),
         stash: store.create_stash(),
     };
     (postcard::to_stdvec(&(directory, dictionary)).expect("a directory is serializable"), store)
