@@ -11,9 +11,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, get, on, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
+use futures::FutureExt;
 use sealdex_api::LOG_INDEX_HEADER;
 use sealdex_api::access::Permission;
 use sealdex_client::Arrival;
+use sealdex_transport::panics::catch_panic;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::waits::{Timeline, WaitReason, begin_wait};
 use tower_service::Service;
@@ -144,7 +146,9 @@ async fn run_request(
         match authenticate_request(state, endpoint, peer, request.headers()).await {
             Ok(mut context) => {
                 let result = {
-                    let handler = pin!(run_handler(&mut context, endpoint, request));
+                    // After a panic, the request still gets its reply and its audit record.
+                    let handler = catch_panic(run_handler(&mut context, endpoint, request));
+                    let handler = pin!(handler.map(|result| result.map_err(ApiError::internal)?));
                     match endpoint.class.is_read() {
                         true => read.run_handler(start_time.into(), handler).await,
                         false => handler.await,

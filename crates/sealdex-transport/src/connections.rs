@@ -16,6 +16,7 @@ use tokio_rustls::TlsConnector;
 
 use super::caller::RpcCaller;
 use super::{BulkWindow, CallError, Callee, Lane};
+use crate::panics::spawn_supervised;
 use crate::tls::{TlsError, TlsIdentity};
 use crate::transfer::{HedgeGate, run_while_progressing};
 
@@ -186,7 +187,8 @@ impl Connections {
             let runtime = lane.get_runtime().unwrap_or(&self.0.runtime);
             let key = self.0.key_lookup.get().and_then(|lookup| lookup(server.number));
             let (callee, server) = (self.0.callee, server.clone());
-            runtime.spawn(run_connection(connector, callee, server, key, lane, endpoint));
+            let connection = run_connection(connector, callee, server, key, lane, endpoint);
+            spawn_supervised(runtime, &tokio_util::sync::CancellationToken::new(), connection);
         }
         let mut states = endpoint.subscribe();
         let reason = loop {

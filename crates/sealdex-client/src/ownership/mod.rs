@@ -22,7 +22,8 @@
 //! (`ownership/table.rs`). Any member plans the moves that leave the members' loads within one slot
 //! of each other (`ownership/balance.rs`), and writes them by compare-and-swap. A target loads its
 //! slot, serves it, and then records itself as the owner. **A gateway gives up a slot only while an
-//! owner reports that it serves all its runs,** and frees it 15 s later. The setting first appears when a
+//! owner reports that it serves all its runs,** and frees it 15 s later. It frees a run that a merge
+//! has replaced once no gateway pins a catalog with it. The setting first appears when a
 //! gateway exceeds its share. From then on, gateways probe each other every second. Before cluster
 //! version 11 a report has no segments, and an available owner counts as serving.
 //!

@@ -30,8 +30,10 @@ use sealdex_protocol::read_lease::{READ_LEASE_TIMEOUT, ReadLease};
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_protocol::version::Version;
 use sealdex_transport::Lane;
+use sealdex_transport::panics::spawn_supervised;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{CatalogPin, Layouts, Servers};
@@ -175,7 +177,12 @@ impl Servers {
                 for number in membership.members.iter().map(|member| member.id.number) {
                     tasks.entry(number).or_insert_with(|| {
                         let sending = self.clone().send_leases(number, holder, leases.subscribe());
-                        AbortOnDropHandle::new(tokio::spawn(sending))
+                        let runtime = &tokio::runtime::Handle::current();
+                        AbortOnDropHandle::new(spawn_supervised(
+                            runtime,
+                            &CancellationToken::new(),
+                            sending,
+                        ))
                     });
                 }
                 leases.send_replace(Some(lease));

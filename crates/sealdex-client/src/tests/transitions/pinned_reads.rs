@@ -259,6 +259,10 @@ async fn idle_reader_keeps_a_replaced_run_and_a_dead_client_does_not() {
     call.await.unwrap();
     let (reader, mut request) = (connect_client(&servers).await, create_search("rare"));
     reader.pin_snapshot(&mut request).await.unwrap();
+    // The writer is also the owner of the run's index.
+    let owner = &writer.0.snapshots;
+    owner.set_local_shards(snapshot::LocalShards::new(1, |_| true));
+    let segment = owner.load_catalog().await.unwrap().runs[0].run.segment.id;
     let pinned_segments = list_segment_files(&servers, &writer);
     // The first merge began under the pinned catalog, so the lease may also cover its output.
     merge_runs(&writer, 0).await;
@@ -277,7 +281,9 @@ async fn idle_reader_keeps_a_replaced_run_and_a_dead_client_does_not() {
     (request.keeps_hits, request.limit) = (true, Some(1));
     let hits = reader.search(request).await.unwrap().take_hits();
     assert_eq!(reader.read_version(&hits[0]).await.unwrap().id, "x");
+    assert!(owner.list_served_segments().contains(&segment));
     drop(hits);
+    wait_until(async || !owner.list_served_segments().contains(&segment)).await;
     writer.0.indexer.purge_servers().await.unwrap();
     assert!(!pinned_segments.iter().any(|path| path.exists()));
 }
