@@ -43,14 +43,18 @@ deadline, 90 minutes by default, which is half of the schedule's least slack.
 
 ## Results
 
-One run each, with development builds on a busy machine. All six scripts fail on the previous commit's mechanism, by their authors' runs.
+One run each on a busy machine: before with a release build, after with a development build.
 
-| Script | After |
-|---|---|
-| Term reports beside three compactions | 0 of 9 failed |
-| Pages of 1,000 hits with excerpts, 15 compactions | 0 of 296 failed |
-| Excerpts beside imports, puts and compactions, 90 s | none failed |
-| A get, or hits, during a load at 40 Mbit/s | 0 of 536 and 0 of 395 failed; the longest search took 0.10 and 0.22 s |
+| Script | Before | After |
+|---|---|---|
+| Term reports beside three compactions | 2 of 8 failed | 0 of 9 |
+| Pages of 1,000 hits with excerpts beside compactions | 2 of 86 failed | 0 of 337 |
+| Excerpts beside imports, puts and compactions | 503 within 11 s | none failed in 90 s |
+| Hits during a load at 40 Mbit/s | failed for 20 s | 0 of 386 failed |
+| A get after a compaction, at 40 Mbit/s: the longest search | 17.65 s | 0.06 s |
+| Divided gateways, one at 16 Mbit/s: the longest search | 5.99 s | 0.16 s |
+
+`compact` now returns only after the slow gateway's load, so that script's get no longer overlaps the load. A Rust test covers that case.
 
 ## Costs
 

@@ -19,7 +19,7 @@ use crate::cluster::Cluster;
 #[derive(Default)]
 pub(crate) struct Snapshot {
     pub index: u64,
-    /// May precede the last seals and merges, see [`transition`].
+    /// May precede the last seals and merges, see [`super::transition`].
     pub catalog: Arc<CatalogView>,
     /// For each run, its deletion set and the ordinals that the tail supersedes.
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
