@@ -5,30 +5,15 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
-use sealdex_protocol::catalog::ObjectLayout;
-use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_transport::pacing::LatencySample;
 use sealdex_transport::priority::has_frequent_reads;
-use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 use super::Servers;
-use crate::Result;
 
 const PROBE_COUNT: usize = 3;
 
 impl Servers {
-    /// Like [`Self::reserve_check`], for work that no request waits for.
-    pub(super) async fn reserve_paced_check(
-        &self,
-        layout: &ObjectLayout,
-    ) -> Result<SemaphorePermit<'_>> {
-        let fragment_bytes =
-            layout.length.min(MAX_OBJECT_BYTES as u64) / u64::from(layout.data_fragments.max(1));
-        self.pacer.wait_for_turn(fragment_bytes * layout.holders.len() as u64).await;
-        self.reserve_check(layout).await
-    }
-
     pub(super) async fn control_pacer(self: Arc<Self>) {
         self.pacer.run_control(|_| self.sample_latency()).await
     }

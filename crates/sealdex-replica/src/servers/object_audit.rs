@@ -26,6 +26,7 @@ use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
 use sealdex_storage::{read_fragments, read_object, write_object};
 use sealdex_transport::Lane;
+use sealdex_transport::pacing::Pacer;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
@@ -101,7 +102,7 @@ impl Servers {
         layouts: &[Arc<ObjectLayout>],
     ) -> Result<Bytes> {
         for layout in layouts.iter().rev() {
-            if let Some(checked) = self.check_layout(object, layout, None).await? {
+            if let Some(checked) = self.check_layout(object, layout, None, None).await? {
                 if checked.intact != **layout {
                     self.suspect_objects.lock().insert(object);
                 }
@@ -117,8 +118,8 @@ impl Servers {
     pub async fn verify_object(&self, object: ObjectId) -> Result<FalseHolders> {
         let layout = self.log.read_state(|state| state.objects.get_layout(object));
         let layout = layout.ok_or(Rejection::ObjectMissing(object))?;
-        let permit = self.reserve_paced_check(&layout).await?;
-        let checked = self.check_layout(object, &layout, None).await?;
+        let permit = self.reserve_check(&layout).await?;
+        let checked = self.check_layout(object, &layout, None, Some(&self.pacer)).await?;
         drop(permit);
         let Some(CheckedLayout { intact, wrong_holders: wrong, .. }) = checked else {
             // Repair may have replaced the layout in the meantime.
@@ -197,10 +198,11 @@ impl Servers {
             })
         };
         let Some((layout, _)) = read_layout() else { return Ok(true) };
-        let _permit = self.reserve_paced_check(&layout).await?;
+        let _permit = self.reserve_check(&layout).await?;
         let Some((expected, change)) = read_layout() else { return Ok(true) };
         let repair_session = change.as_ref().and_then(|change| change.session);
-        let checked = self.check_layout(object, &expected, repair_session).await?;
+        let checked =
+            self.check_layout(object, &expected, repair_session, Some(&self.pacer)).await?;
         let membership = self.log.get_membership();
         let (layout, session) = match checked {
             Some(checked) if membership.is_durable(&checked.intact) => (checked.intact, None),
@@ -235,10 +237,12 @@ impl Servers {
         object: ObjectId,
         layout: &ObjectLayout,
         session: Option<SessionId>,
+        pacer: Option<&Pacer>,
     ) -> Result<Option<CheckedLayout>> {
         let membership = self.log.get_membership();
         let fragments =
-            read_fragments(&self.context.connections, &membership, object, layout, session).await;
+            read_fragments(&self.context.connections, &membership, object, layout, session, pacer)
+                .await;
         let numbers = membership.members.iter().map(|member| member.id.number);
         let quarantined =
             BTreeSet::from_iter(numbers.filter(|&number| self.context.is_quarantined(number)));

@@ -73,7 +73,8 @@ impl Servers {
         let Some((layout, plan)) = self.plan_rebalancing(object, &membership, failed) else {
             return Ok(0);
         };
-        let _permit = self.reserve_paced_check(&layout).await?;
+        self.pacer.wait_for_turn(layout.length).await;
+        let _permit = self.reserve_check(&layout).await?;
         let data = self.read_ciphertext(object, &layout).await?;
         let rebuilt = match plan.frees_space {
             true => None,

@@ -103,7 +103,7 @@ impl Servers {
             let is_durable = |layout: &_| membership.is_durable_in(layout, MemberState::is_target);
             let verified = self.log.read_state(|state| state.list_layouts(object).last());
             let Some(layout) = verified.filter(|layout| is_durable(layout)) else { return Ok(()) };
-            let permit = self.reserve_paced_check(&layout).await?;
+            let permit = self.reserve_check(&layout).await?;
             // The disk of a leaving server may be failing, so that each read lasts until its timeout.
             let mut remaining = ObjectLayout::clone(&layout);
             for holder in &mut remaining.holders {
@@ -118,7 +118,9 @@ impl Servers {
             }
             let is_sufficient = responsive != remaining && is_durable(&responsive);
             for asked in is_sufficient.then_some(responsive).into_iter().chain([remaining]) {
-                let Some(checked) = self.check_layout(object, &asked, None).await? else {
+                let Some(checked) =
+                    self.check_layout(object, &asked, None, Some(&self.pacer)).await?
+                else {
                     continue;
                 };
                 let mut failed = failed_holders.lock();

@@ -3,8 +3,9 @@
 //! | Work | Waits for the [pacer](sealdex_transport::pacing) | Has a window on the disk |
 //! |---|---|---|
 //! | The files of updates, seals and rebuilds | no | no |
-//! | A chunk of a merge, an import or a copy | up to 1 s | yes |
-//! | A chunk that another server reads from a complete segment | up to 1 s | no |
+//! | A chunk of a merge or an import | up to 1 s | yes |
+//! | The copy of a segment | for each 256 KiB | yes |
+//! | What another server reads from a complete segment | up to 1 s | no |
 //! | Any other fragment | no: its writer would leave this server out | yes |
 //! | The repair of objects, and `verify` | yes | no |
 //! | Deletions | up to 1 s for each 128 files | no |
@@ -47,9 +48,9 @@ impl Storage {
             })
     }
 
-    /// Waits until a chunk of `file` may be fetched and written.
+    /// Waits until a chunk of `file` may be fetched and written. That of a copy has waited for its reads.
     pub(super) async fn delay_chunk(&self, file: &NewFile, chunk_index: u64) {
-        if self.is_background_file(file) {
+        if !file.is_repair && self.is_background_file(file) {
             let range = file.get_chunk_range(chunk_index);
             self.log.get_pacer().delay_request(range.end - range.start).await;
         }

@@ -14,8 +14,8 @@ use sealdex_protocol::storage_message::{
     CHUNKS_IN_FLIGHT, ChunkSource, DiskReserve, FileKey, NewFile,
 };
 use sealdex_protocol::{SegmentId, SessionId};
-use sealdex_storage::ReplicaReader;
 use sealdex_storage::repair_plan::{ReplicaAction, plan_replica};
+use sealdex_storage::{ReplicaReader, read_in_parts};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::repair_session::run_in_session;
@@ -176,7 +176,13 @@ impl Storage {
         futures::stream::iter(0..file.count_chunks())
             .map(|chunk_index| async move {
                 sleep_until(start + get_copy_time(file.get_chunk_range(chunk_index).start)).await;
-                let data = reader.read_range(file.key, file.get_chunk_range(chunk_index)).await;
+                let read_part = |range| reader.read_range(file.key, range);
+                let data = read_in_parts(
+                    self.log.get_pacer(),
+                    file.get_chunk_range(chunk_index),
+                    read_part,
+                )
+                .await;
                 let data =
                     data.map_err(|cause| ServerError::NotReady { reason: cause.to_string() })?;
                 self.write_chunk(file, chunk_index, ChunkSource::Inline(data)).await

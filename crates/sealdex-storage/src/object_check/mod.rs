@@ -14,10 +14,12 @@ use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::Response;
 use sealdex_protocol::storage_message::{FileKey, StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_transport::pacing::{MIN_BYTES_PER_SECOND, Pacer};
 use sealdex_transport::transfer::{IDLE_TIMEOUT, estimate_transfer_time};
 use sealdex_transport::{Connections, Lane};
 
 use self::consistent_sets::{ConsistentSetSearch, get_min_set_size};
+use super::paced_read::read_in_parts;
 use super::{call_storage, erasure, read_file};
 
 /// Fragments have no authenticators of their own, so subsets are tried for up to this long.
@@ -33,13 +35,14 @@ pub struct Fragments {
 }
 
 /// Reads the whole fragment of each holder that answers. If `session` is given, a fragment counts only
-/// if its holder has stored it under that session.
+/// if its holder has stored it under that session. Background work passes its `pacer`.
 pub async fn read_fragments(
     connections: &Connections,
     membership: &Membership,
     object: ObjectId,
     layout: &ObjectLayout,
     session: Option<SessionId>,
+    pacer: Option<&Pacer>,
 ) -> Fragments {
     let key = FileKey::for_fragment(object, layout.generation);
     let data_count = usize::from(layout.data_fragments).max(1);
@@ -55,9 +58,12 @@ pub async fn read_fragments(
                 _ => return None,
             }
         }
-        let data =
-            read_file(connections, &member.address, key, 0..length, Lane::Bulk).await.ok()?;
-        Some((index, (number, data)))
+        let read = |range| read_file(connections, &member.address, key, range, Lane::Bulk);
+        let data = match pacer {
+            Some(pacer) => read_in_parts(pacer, 0..length, read).await,
+            None => read(0..length).await,
+        };
+        Some((index, (number, data.ok()?)))
     });
     let (mut reads, mut replies) = (FuturesUnordered::from_iter(reads), BTreeMap::new());
     let start_time = Instant::now();
@@ -65,7 +71,11 @@ pub async fn read_fragments(
         replies.extend(reads.next().await.flatten());
     }
     // The remaining minority may send slowly on purpose. The others have shown what the link needs.
-    let max_wait = IDLE_TIMEOUT + estimate_transfer_time(length) + 4 * start_time.elapsed();
+    let paced_bytes = pacer.map_or(0, |_| length * layout.holders.len() as u64);
+    let max_wait = IDLE_TIMEOUT
+        + estimate_transfer_time(length)
+        + Duration::from_secs_f64(paced_bytes as f64 / MIN_BYTES_PER_SECOND)
+        + 4 * start_time.elapsed();
     let remaining = reads.take_until(tokio::time::sleep(max_wait));
     replies.extend(remaining.collect::<Vec<_>>().await.into_iter().flatten());
     Fragments { layout: layout.clone(), replies }

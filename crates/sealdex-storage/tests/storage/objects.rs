@@ -6,8 +6,9 @@ use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::{ObjectId, SessionId};
-use sealdex_storage::{StorageError, read_object, write_object};
+use sealdex_storage::{StorageError, read_fragments, read_object, write_object};
 use sealdex_transport::Lane;
+use sealdex_transport::pacing::Pacer;
 
 use crate::mock_cluster::{Fault, MockCluster, generate_bytes};
 
@@ -131,5 +132,21 @@ async fn a_small_object_has_a_data_fragment_for_each_disk_block() {
     for (length, max_count) in [(300, 2), (12_000, 3), (300_000, 14)] {
         let layout = write_data(&cluster, &generate_bytes(length)).await.unwrap();
         assert!(layout.data_fragments <= max_count, "{length} bytes: {layout:?}");
+    }
+}
+
+#[tokio::test]
+async fn paced_check_reads_each_fragment_in_small_parts() {
+    let cluster = MockCluster::start(3).await;
+    let MockCluster { connections, membership, .. } = &cluster;
+    let (object, data) = (ObjectId::generate(), generate_bytes((2 << 20) + 12_345));
+    let layout = write_object(connections, membership, SessionId(1), object, data.clone());
+    let (layout, pacer) = (layout.await.unwrap(), Pacer::default());
+    let index = usize::from(layout.holders.iter().flatten().next().unwrap().number) - 1;
+    for (pacer, expected_count) in [(None, 1), (Some(&pacer), 8)] {
+        cluster.take_request_counts();
+        let fragments = read_fragments(connections, membership, object, &layout, None, pacer).await;
+        assert_eq!(cluster.take_request_counts()[index], expected_count);
+        assert!(fragments.find_object(|_| false, |_| true).unwrap() == data);
     }
 }
