@@ -144,9 +144,14 @@ def test_search_resumes_when_only_the_gateway_lost_a_replica_group(start_cluster
     with ServerRelays(cluster) as relays:
         cluster.import_documents(build_documents(2000))
         leader = cluster.servers[cluster.get_status()["leader"] - 1]
-        holders = [item for item in cluster.servers if cluster.list_files("segment", 0, [item])]
-        assert len(holders) == 6
-        relays.block_links(cluster.gateway, holders[3:] if leader in holders[:3] else holders[:3])
+        group = cluster.servers[3:6] if leader in cluster.servers[:3] else cluster.servers[:3]
+        others = [item for item in cluster.servers if item not in group]
+
+        def list_segment_ids(servers):
+            return {path.name.split("-")[0] for path in cluster.list_files("segment", 0, servers)}
+
+        assert list_segment_ids(group) - list_segment_ids(others)
+        relays.block_links(cluster.gateway, group)
         search = {"any_of": [[f"w{index}" for index in range(100)]]}
         is_served = wait_until(
             lambda: cluster.get_status_code("POST", "/v1/search", search) == 200, 40

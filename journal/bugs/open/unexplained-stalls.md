@@ -1,8 +1,8 @@
 # Stalls whose cause is not established
 
-Found by a model review and a model tester. **Three are still unexplained:** the emptied server, the rotation and the compaction.
+Found by a model review and a model tester. **Two are still unexplained:** the emptied server and the rotation.
 
-Each but the last was seen once. The trials below used a debug build of real processes, on 32 cores with a load average of 170 to 330 from other programs.
+Each was seen once. The trials below used a debug build of real processes, on 32 cores with a load average of 170 to 330 from other programs.
 
 | How it showed | Cause | Trials |
 |---|---|---|
@@ -10,8 +10,7 @@ Each but the last was seen once. The trials below used a debug build of real pro
 | A gateway that was cut off for 17 s during a server's removal served no update for three minutes | Probably the one that was fixed in `log/sync.rs` | 8 of 8 passed, and then 8 with TCP relays that hold back both directions: the first put succeeded within 0.3 s |
 | A purge timed out after 30 s | Probably the postponed purge that `log/truncation.rs` now resumes | None in 5,800 runs. 30 compactions while a follower and then the leader were paused took at most 7.8 s |
 | An emptied server of nine took 56 s to rejoin | Unknown | None in 600 rounds. 15 more under puts took at most 1.6 s |
-| Searches stalled for up to 1.9 s in a rotation of 50,000,000 documents | Unknown (`journal/decisions/log/key-rotation.md`) | Not repeated: it needs 40 machines |
-| Searches and updates stalled for 0.2 to 5.5 s beside a compaction of 1,000,000 documents, with five servers on one disk | Unknown (`journal/measurements/comparison.md`) | 3 of 3 runs of the step `merges` of `scripts/compare_systems.py`, with a release build on a machine of its own |
+| Searches stalled for up to 1.9 s in a rotation of 50,000,000 documents | Unknown (`journal/decisions/log/key-rotation.md`). Perhaps that of [the compaction](../fixed/storage/compaction-stalls-requests.md) | Not repeated: it needs 40 machines |
 
 **The slow puts.** The tester's script, with its faults, gave puts of 24 s, uploads of 31 s and deletes of 0.3 s. A wrong guess was the write of an object, whose timeouts grow with
 the time that a paused server has taken: the delays remained without any fault. Only the texts of 4.9 MB were slow. Their analysis takes CPU time, and uploads and imports run at nice 10. Two clusters then ran
@@ -28,4 +27,4 @@ side by side for 90 s, one under `SCHED_BATCH`, with which the product keeps nic
 So those requests wait for a core that other programs hold, and nothing in the gateway is stuck. The 88 s were also measured on a busy machine, but left no logs, so this cause is inferred for them.
 The priority stays, because it protects searches. `docs/operations/deployment.md` names its effect.
 
-**Test.** None: two cannot be reproduced, and the third is a latency that only the benchmark shows.
+**Test.** None: neither can be reproduced.

@@ -26,8 +26,17 @@ fills the gap: removing any one of 40 servers copies at most 10 of 384 replicas.
 Substitutes for a server that is down are ranked by a hash of the shard and the server. With 1,024
 shards, the 79 replicas of one server go to at least 30 others.
 
-## Costs
+## Spares, seals and free space
 
-Up to two servers hold no segments, which is a quarter of the servers in a cluster of 8. Segments
-that span all shards go to the first group. That adds no server to a search, but makes the group
-busier. Spreading them by segment ID has not been tried.
+At first up to two servers held no segment, which is a quarter of a cluster of 8, and one group had every segment of the root shard. These figures are calculated.
+
+| Change | Gain | Cost |
+|---|---|---|
+| A spare rotates with the three servers of one of the first groups, which have the most shards | With 8 servers, the fullest holds a quarter less. With 16 leaves on 40, eight hold two instead of nine | A search may ask one more server for each spare. A change of membership moves up to 9 more of 384 replicas for each |
+| The ID of a root segment selects its group, from 6 servers on | A server gets a thirteenth of those segments, instead of all or none | None for searches, which ask every group anyway |
+| The writer asks the preferred servers for their free space, and puts last those that the segment would leave nearly full | No disk gets under 4 GiB by a segment while another has space, apart from simultaneous uploads | One round of calls, of at most 250 ms. Repair copies the segment once its preferred server has space |
+
+The first two wait for cluster version 11. Otherwise the two releases would move each other's segments during an upgrade.
+
+Sixteen leaves are 48 replicas, so some of 40 servers must hold twice as much as the others. More leaves would even that out, but each costs every search its tokens.
+Free space is not in the replicated state, because servers would have to log it, and every change would move segments. Repair needs no more than its rule that a copy leaves 4 GiB.
