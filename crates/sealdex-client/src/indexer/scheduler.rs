@@ -19,6 +19,7 @@ use super::seal_schedule::{SEAL_BYTES, SealSchedule};
 use super::workers::MAX_SMALL_WEIGHT;
 use super::{FAILURE_BACKOFF, Indexer, MergePlan, policy};
 use crate::cluster::POLL_INTERVAL;
+use crate::snapshot::CatalogView;
 use crate::{Error, Result};
 
 /// During an import or an outage, a large merge waits until it has this many inputs.
@@ -134,7 +135,7 @@ impl Indexer {
         let catalog = self.snapshots.get_cached_catalog();
         let mut lost = Vec::from_iter(catalog.runs.iter().filter(|run| self.is_segment_lost(run)));
         let is_rebuilding = !lost.is_empty();
-        let mut plans = self.plan_merges(&catalog, 0);
+        let mut plans = self.plan_due_merges(&catalog);
         plans.extend(plan_row_merges(&catalog));
         let failures = &self.cluster.task_failures;
         failures.retain_items("rebuild", |id| lost.iter().any(|run| run.run.id.to_string() == id));
@@ -181,6 +182,30 @@ impl Indexer {
                 indexer.merge_runs(&plan).await
             });
         }
+    }
+
+    /// Plans the merges of the `cached` catalog, but those of runs without a segment in the latest one.
+    /// Every gateway indexes each such run before its snapshot has it. If their merges waited for
+    /// that, a gateway that is behind would have ever more of them to index.
+    fn plan_due_merges(&self, cached: &CatalogView) -> Vec<MergePlan> {
+        let mut plans = self.plan_merges(cached, 0);
+        let latest = self.snapshots.get_opened_catalog();
+        if let Some(latest) = latest.filter(|latest| latest.source.version > cached.source.version)
+        {
+            let lacks_segments = |catalog: &CatalogView, plan: &MergePlan| {
+                plan.inputs
+                    .iter()
+                    .flat_map(|&id| catalog.get_run(id))
+                    .all(|run| !run.run.has_segment())
+            };
+            plans.retain(|plan| !lacks_segments(cached, plan));
+            plans.extend(
+                self.plan_merges(&latest, 0)
+                    .into_iter()
+                    .filter(|plan| lacks_segments(&latest, plan)),
+            );
+        }
+        plans
     }
 
     /// Starts a task in the background if one of `permits` is free, unless it is backing off. `key` has

@@ -186,6 +186,11 @@ impl Snapshots {
         self.cached_catalog.lock().clone()
     }
 
+    /// Returns the last result of [`Self::load_catalog`], whose runs may not be loaded, unless that is running.
+    pub fn get_opened_catalog(&self) -> Option<Arc<CatalogView>> {
+        self.loaded_catalog.try_lock().ok().map(|catalog| catalog.clone())
+    }
+
     /// Returns a recent catalog whose runs are loaded.
     pub async fn get_searchable_catalog(self: &Arc<Self>) -> Result<Arc<CatalogView>> {
         let catalog = self.get_cached_catalog();

@@ -54,3 +54,19 @@ async fn small_runs_below_the_root_get_segments_once_memory_holds_enough() {
     assert!((400..=800).contains(&pair_count), "pair_count = {pair_count}");
     assert_eq!(search_ids(&client, "all").await.len(), 360);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn runs_without_a_segment_are_merged_while_the_snapshot_is_behind() {
+    let (servers, writer) = start_with_min_segment_pairs(1_000_000).await;
+    let mut config = create_config(&servers);
+    (config.indexer.enabled, config.indexer.min_segment_pairs) = (true, 1_000_000);
+    let merger = Client::connect(config).await.unwrap();
+    let _advancing = merger.0.snapshots.advancing.lock().await;
+    for version in 0..4 {
+        writer.put_document(create_document("ledger", &format!("v{version}"))).await.unwrap();
+        writer.seal().await.unwrap();
+    }
+    wait_until(async || merger.0.indexer.load_latest_catalog().await.unwrap().runs.len() == 1)
+        .await;
+    assert_eq!(search_ids(&writer, "v3").await, ["ledger"]);
+}
