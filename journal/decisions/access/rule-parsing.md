@@ -2,7 +2,7 @@
 
 ## Problem
 
-Setting a wall took up to three times the CPU that it did in `c8abd800`, and four to five times as long on a busy machine. To learn which grammar to store, `normalize_rule` computed whole coverages and compared them.
+Setting a wall took two to five times the CPU that it did in `c8abd800`. To learn which grammar to store, `normalize_rule` computed whole coverages and compared them.
 By the code, it listed the readings of each keyword about 20 times instead of 8.
 
 ## Changes
@@ -20,10 +20,10 @@ A cache of coverages was not tried: each gateway installs a wall once, so it wou
 
 ## Result
 
-CPU seconds of the gateway for one `PUT /v1/walls`, in three alternating runs on a machine with a load average of 60 to 90:
+CPU seconds of the gateway for one `PUT /v1/walls`, in three runs of the three release builds side by side, on a machine with a load average of 70 to 120:
 
 | Build | 4,000 labels of 249 bytes | 4,000 such as `Matter:M00001` | 1,000 phrases |
 |---|---|---|---|
-| `c8abd800`, release | 0.79 to 1.32 | 0.27 to 0.30 | 0.13 to 0.14 |
-| Before, release | 2.17 to 2.48 | 0.64 to 0.96 | 0.18 to 0.25 |
-| Now, development build | 1.60 to 1.66 | 0.36 to 0.45 | 0.12 to 0.20 |
+| `c8abd800` | 0.88 to 1.00 | 0.19 to 0.28 | 0.10 to 0.15 |
+| Before | 1.83 to 2.13 | 0.59 to 0.92 | 0.15 to 0.24 |
+| Now | 0.56 to 0.75 | 0.18 to 0.24 | 0.07 to 0.09 |

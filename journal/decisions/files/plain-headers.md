@@ -18,12 +18,12 @@ The subset is a section of printable ASCII within the first 64 KiB of a message 
 
 ## Result
 
-A production of 2,000 short messages, on 3 servers and a gateway of 4 threads, in three alternating runs on a machine with a load average of 60 to 90. All load files were equal.
+A production of 2,000 short messages, on 3 servers and a gateway of 4 threads, in three runs of the three release builds side by side, on a machine with a load average of 70 to 120. All load files were equal.
 
 | Build | Seconds | CPU seconds of the gateway and its children |
 |---|---|---|
-| `c8abd800`, release, which states the search fields | 0.12, 0.14, 0.15 | 0.09 to 0.12 |
-| A process for each message, release | 1.6, 2.1, 4.6 | 7.0 to 7.9 |
-| Now, development build | 0.10, 0.22, 0.23 | 0.10 to 0.24 |
+| `c8abd800`, which states the search fields | 0.13 to 0.21 | 0.06 to 0.13 |
+| A process for each message | 2.0 to 2.4 | 6.2 to 8.3 |
+| Now | 0.11 to 0.19 | 0.07 to 0.09 |
 
 Outlook files, larger messages, and headers with other characters, encoded words, comments or groups still take a process each. I did not measure their share in real mail.

@@ -25,9 +25,23 @@ About fifty places read records, and one of them, the hits of a search, reserved
   Users take turns for the overdraft. After 30 s the reply is 429.
 - A charge below 1/8,192 of the budget is not made, so large records do not delay ordinary gets.
 - The indexing of runs without a segment is charged 256 bytes a pair, against half of the share of tables.
+- The merges of those runs are planned on the latest catalog, and not on the snapshot's, which waits for their indexes.
 
-**Wrong guess.** I expected the first four points to suffice. With them, 128 label changes of a file of 800,000 values still reached 4,151 MiB under a budget of 2,048, after 40 s instead of 1.
-A profile of page faults had 43% in the indexing of the runs that their seals made.
+## Result
+
+The gateway's peak for 128 concurrent label changes of a file with 800,000 distinct values, under a budget of 2,048 MiB. It is killed above 4,096.
+
+| Mechanism | Peak in MiB, for each run |
+|---|---|
+| None | killed within 8 s |
+| Records are charged | 3,803, and twice killed after about 40 s |
+| And the indexing of runs without a segment | 3,640; with concurrent seals, which came in between, 2,335 and 2,736 |
+| And their merges do not wait for the snapshot | 1,198, 1,260 and 1,327 |
+
+**Wrong guesses.** I expected the charge for records to suffice. A profile of page faults then had 43% in the indexing of the runs that the seals made, and I blamed its concurrency.
+But up to 23 runs of dead versions stayed in the catalog, because a merge was planned only when the snapshot had loaded them all.
+
+**Rejected:** indexing only the live records of such a run. The sets of walled documents are cached by run, so an older snapshot would use one that lacks a document which it still has.
 
 ## Costs
 

@@ -24,8 +24,10 @@ for 24.7 s, also after its client had left. A page in date order decoded every r
   After 131,072 steps it becomes a large search of the greatest weight, and continues at the same index on a blocking thread, which checks for cancellation at each leaf.
 - A walled search looks up its denied terms in the tail's index if they are fewer than a quarter of the record's, and all its other walls share one decoded record.
 
+With that multi-search, the other user's slowest search took 0.04 s and its slowest put 0.08 s, in one run of a development build.
+
 ## Costs
 
 - A write allocates 24 bytes and updates two more maps. A search that waits for a permit keeps the tail of its snapshot.
-- A field test of a whole tail of more than about 5,000 documents now counts toward its user's limit of large searches.
+- A field test of a whole tail of more than about 5,000 documents with four labels (calculated) now counts toward its user's limit of large searches.
 - Seals, scans and relocations still copy the tail's list of records under the lock. That is linear in the tail, and no request can multiply it.
