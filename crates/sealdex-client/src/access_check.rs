@@ -39,7 +39,7 @@ impl Client {
                 kept_labels: None,
             }));
             let runs = Vec::from_iter(&catalog.runs);
-            let results = test_versions(&self.0.snapshots, &test, runs, &versions).await;
+            let results = test_versions(&self.0.searcher, &test, runs, &versions).await;
             for (index, is_passed) in results.into_iter().enumerate() {
                 let Some((run, ordinal)) = versions[index].location else { continue };
                 let read_decision = async {

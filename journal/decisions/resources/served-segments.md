@@ -14,6 +14,7 @@ From cluster version 11, the answer to a probe lists the segments that the gatew
 |---|---|---|
 | Giving up a slot | Only while an available owner reports all its segments | `ownership/planner.rs` |
 | Whom to ask | Owners that have the segment, other holders, slow holders, loading owners, unavailable owners | `ownership/routing.rs` |
+| Failover and hedging | One function for searches and for questions about samples, labels, versions and marks | `search/scatter/parts.rs` |
 | Answering | An owner waits 200 ms for a load, and then refuses | `snapshot/serving.rs` |
 | `/health`, the status | A run counts as served if it is loaded here, or reported by an available gateway | `ownership/readiness.rs` |
 

@@ -31,7 +31,7 @@ use crate::{Client, Restriction, Result, SearchRequest};
 impl Client {
     /// See [`MarkCache::load_marks`](super::MarkCache::load_marks).
     pub(crate) async fn load_marks(&self, catalog: &Arc<CatalogView>) -> Arc<Marks> {
-        self.0.marks.load_marks(&self.0.snapshots, catalog).await
+        self.0.marks.load_marks(&self.0.searcher, catalog).await
     }
 
     /// Returns the number of records in `snapshot`, without those that stand for deleted documents.

@@ -21,6 +21,7 @@ use crate::cluster::run_blocking;
 use crate::formula::{convert_query, retain_possible};
 use crate::ownership::{OWNERS_TIMEOUT, RunQuestion, ask_owners};
 use crate::record::relation::{HAS_PENDING_CHANGE, IS_DELETED, ROLE_TERMS};
+use crate::search::Searcher;
 use crate::snapshot::{CatalogView, RunView, Snapshots};
 
 /// The lower bits are those of [`iter_terms`].
@@ -126,7 +127,7 @@ impl MarkCache {
     /// foreign one whose owners do not answer in time.
     pub async fn load_marks(
         self: &Arc<Self>,
-        snapshots: &Arc<Snapshots>,
+        searcher: &Arc<Searcher>,
         catalog: &Arc<CatalogView>,
     ) -> Arc<Marks> {
         let marks = self.marks.lock().clone();
@@ -135,16 +136,17 @@ impl MarkCache {
         }
         // The task outlives a caller that stops waiting.
         let task =
-            get_large_runtime().spawn(self.clone().add_missing(snapshots.clone(), catalog.clone()));
+            get_large_runtime().spawn(self.clone().add_missing(searcher.clone(), catalog.clone()));
         _ = tokio::time::timeout(OWNERS_TIMEOUT * 3 / 2, task).await;
         self.marks.lock().clone()
     }
 
     async fn add_missing(
         self: Arc<Self>,
-        snapshots: Arc<Snapshots>,
+        searcher: Arc<Searcher>,
         catalog: Arc<CatalogView>,
     ) -> Result<()> {
+        let snapshots = searcher.get_snapshots();
         let mut failures = self.failures.lock().await;
         failures.retain(|_, time| time.elapsed() < RETRY_INTERVAL);
         let (mut local, mut foreign) = (Vec::new(), Vec::new());
@@ -169,7 +171,7 @@ impl MarkCache {
         let (work, own) = (ReadMarks.estimate_work(&runs), snapshots.clone());
         add_marks(local, run_blocking(work, move || ReadMarks.compute_answer(&own, &runs)).await?);
         for runs in foreign.chunks(MAX_RUNS_PER_FETCH) {
-            for (runs, flags) in ask_owners(&snapshots, runs.to_vec(), |_| ReadMarks).await {
+            for (runs, flags) in ask_owners(&searcher, runs.to_vec(), |_| ReadMarks).await {
                 add_marks(runs, flags);
             }
         }

@@ -1,25 +1,25 @@
 //! Calls about foreign runs that the caller can do without, at the price of a request to the servers.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use parking_lot::Mutex;
 use sealdex_protocol::SegmentId;
 use sealdex_transport::Lane;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use super::balance::OWNER_COUNT;
 use super::routing::HolderRank;
+use crate::Error;
 use crate::cluster::run_blocking;
 use crate::peers::PeerRequest;
+use crate::search::Searcher;
 use crate::snapshot::{RunView, Snapshots};
 
-/// After this long the other owner is asked.
-const CALL_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 5 } else { 1 });
 /// The longest that [`ask_owners`] takes.
-pub(crate) const OWNERS_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(OWNER_COUNT as u32);
+pub(crate) const OWNERS_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 10 } else { 2 });
 
 /// A question about some runs, which follows from their indexes alone.
 pub(crate) trait RunQuestion: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -59,43 +59,42 @@ pub(crate) fn register_question<Q: RunQuestion>(snapshots: &Arc<Snapshots>) {
     snapshots.cluster.peers.service.register_handler(snapshots, answer_call);
 }
 
-/// Asks the best holder of each of the foreign `runs`, and the next one if that fails. Returns
-/// each answer with the runs that it was asked about.
+/// Asks the holders of the foreign `runs` as a search does. Returns each answer with the runs that it
+/// was asked about. A run may be in several answers, or in none.
 pub(crate) async fn ask_owners<'a, Q: RunQuestion>(
-    snapshots: &Snapshots,
+    searcher: &Searcher,
     mut runs: Vec<&'a RunView>,
-    create_question: impl Fn(&[&RunView]) -> Q,
+    create_question: impl Fn(&[&RunView]) -> Q + Sync,
 ) -> Vec<(Vec<&'a RunView>, Q::Answer)> {
-    runs.retain(|run| !run.is_local() && !run.is_outdated());
-    let mut answers = Vec::new();
-    let mut asked_pairs = Vec::new();
-    for _ in 0..OWNER_COUNT {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for view in std::mem::take(&mut runs) {
-            let mut holders = snapshots.rank_holders(&view.run).into_iter();
-            if let Some((_, owner)) = holders.find(|&(rank, key)| {
-                rank != HolderRank::UnavailableOwner && !asked_pairs.contains(&(key, view.run.id))
-            }) {
-                groups.entry(owner).or_default().push(view);
-            }
-        }
-        let calls = Vec::from_iter(groups.iter().map(|(&owner, group)| {
-            let segments = group.iter().map(|view| view.run.segment.id).collect();
-            let call = OwnerCall { segments, question: create_question(group) };
-            let peers = &snapshots.cluster.peers;
-            async move { peers.call(owner, Lane::Large, &call, CALL_TIMEOUT).await }
-        }));
-        let replies = join_all(calls).await;
-        for ((owner, group), reply) in groups.into_iter().zip(replies) {
-            asked_pairs.extend(group.iter().map(|view| (owner, view.run.id)));
-            let Ok((is_served, answer)) = reply else {
-                runs.extend(group);
-                continue;
-            };
-            let unserved = group.iter().zip(is_served).filter(|(_, is_served)| !is_served);
-            runs.extend(unserved.map(|(run, _)| run));
-            answers.push((group, answer));
-        }
+    let snapshots = searcher.get_snapshots();
+    runs.retain(|view| {
+        let is_available = |&(rank, _): &(HolderRank, _)| rank != HolderRank::UnavailableOwner;
+        !view.is_local()
+            && !view.is_outdated()
+            && snapshots.rank_holders(&view.run).iter().any(is_available)
+    });
+    if runs.is_empty() {
+        return Vec::new();
     }
-    answers
+    let answers = Mutex::new(Vec::new());
+    let ask_part = |owner, run_indexes: Vec<usize>| {
+        let group = Vec::from_iter(run_indexes.into_iter().map(|index| runs[index]));
+        let segments = group.iter().map(|view| view.run.segment.id).collect();
+        let (call, answers) = (OwnerCall { segments, question: create_question(&group) }, &answers);
+        let asking = async move {
+            let peers = &snapshots.cluster.peers;
+            let (is_served, answer) = peers.call(owner, Lane::Large, &call, OWNERS_TIMEOUT).await?;
+            answers.lock().push((group, answer));
+            match is_served.contains(&false) {
+                true => {
+                    Err(Error::Unavailable { reason: format!("gateway {owner} lacks an index") })
+                }
+                false => Ok(()),
+            }
+        };
+        asking.boxed()
+    };
+    let asking = searcher.ask_parts(runs.iter().copied().cloned().collect(), &ask_part);
+    _ = timeout(OWNERS_TIMEOUT, asking.boxed()).await;
+    std::mem::take(&mut *answers.lock())
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::owner_calls::{RunQuestion, ask_owners};
 use crate::restriction::VersionTest;
+use crate::search::Searcher;
 use crate::snapshot::{RunView, Snapshots};
 
 /// Roughly the work of one test, as the bytes that take as long to hash.
@@ -72,7 +73,7 @@ pub(super) fn test_version(
 /// Returns for each of `versions` whether it certainly passes `test`. It asks an owner of each of
 /// the foreign `runs`, which include those of the versions. A version fails if none answers in time.
 pub(crate) async fn test_versions(
-    snapshots: &Snapshots,
+    searcher: &Searcher,
     test: &VersionTest,
     mut runs: Vec<&RunView>,
     versions: &[TestedVersion<'_>],
@@ -84,7 +85,7 @@ pub(crate) async fn test_versions(
     }
     runs.retain(|_| !versions.is_empty());
     for (_, answer) in
-        ask_owners(snapshots, runs, |runs| create_question(test, runs, versions)).await
+        ask_owners(searcher, runs, |runs| create_question(test, runs, versions)).await
     {
         results.iter_mut().zip(answer).for_each(|(result, is_passed)| *result |= is_passed);
     }

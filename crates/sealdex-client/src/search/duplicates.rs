@@ -212,7 +212,7 @@ impl Client {
         };
         let runs = sources.iter().filter_map(|(run, _)| *run).collect();
         let mut foreign = HashMap::default();
-        for (runs, answer) in ask_owners(&self.0.snapshots, runs, create_question).await {
+        for (runs, answer) in ask_owners(&self.0.searcher, runs, create_question).await {
             foreign.extend(
                 runs.iter().zip(answer).filter_map(|(view, own)| Some((view.run.id, own?))),
             );

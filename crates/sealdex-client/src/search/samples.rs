@@ -36,7 +36,7 @@ impl Client {
         };
         // Owners are asked whatever the local runs have, so that the network does not see that.
         let runs = Vec::from_iter(&catalog.runs);
-        let answers = ask_owners(&self.0.snapshots, runs, |_| question.clone()).await;
+        let answers = ask_owners(&self.0.searcher, runs, |_| question.clone()).await;
         let mut foreign =
             answers.into_iter().flat_map(|(runs, samples)| runs.into_iter().zip(samples));
         foreign.any(|(run, samples)| {

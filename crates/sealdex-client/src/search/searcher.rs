@@ -25,12 +25,12 @@ use super::plan::{PlannedSearch, SearchPlan};
 use super::ranking::{MIN_SAMPLE_TEXTS, SampleSums, sum_sample};
 use super::request::PreparedSearch;
 use super::results::SearchResults;
-use super::scatter::{Division, PartService, Scatter, ScatteredSearch};
+use super::scatter::{AskPart, Division, PartService, Scatter, ScatteredSearch};
 use super::scope::Scope;
 use super::workload::Workload;
 use crate::Result;
 use crate::formula::get_pattern;
-use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
+use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots};
 
 /// A search that has yet to get its results in `scope`.
 pub(super) struct PendingSearch {
@@ -109,6 +109,15 @@ impl Searcher {
             large_searches: LargeSearchLimit::new(MAX_CONCURRENT_LARGE_SEARCHES),
             server_search_count: AtomicU64::new(0),
         })
+    }
+
+    pub fn get_snapshots(&self) -> &Arc<Snapshots> {
+        &self.context.snapshots
+    }
+
+    /// See [`Scatter::ask_parts`].
+    pub async fn ask_parts<'a>(&self, runs: Vec<RunView>, ask_part: &'a AskPart<'a>) {
+        self.scatter.ask_parts(runs, ask_part).await
     }
 
     pub(super) async fn run_search(

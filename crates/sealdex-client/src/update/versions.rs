@@ -143,7 +143,7 @@ impl Client {
                 tokio::task::coop::consume_budget().await;
             }
             let runs = Vec::from_iter(&catalog.runs);
-            is_allowed = test_versions(&self.0.snapshots, &test, runs, &tested).await;
+            is_allowed = test_versions(&self.0.searcher, &test, runs, &tested).await;
         }
         for (operation, is_allowed) in operations.iter().zip(is_allowed) {
             let Some(&(run, ordinal)) = versions.get(&operation.get_hash()) else { continue };

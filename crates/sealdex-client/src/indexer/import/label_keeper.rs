@@ -347,7 +347,7 @@ impl LabelKeeper {
         records: &[HashedRecord],
         versions: &[(usize, &RunView, u32)],
     ) -> HashSet<(RunId, u32)> {
-        let (keys, snapshots) = (&self.client.0.cluster.keys, &self.client.0.snapshots);
+        let (keys, searcher) = (&self.client.0.cluster.keys, &self.client.0.searcher);
         let (test, mut kept) = (protected.build_version_test(keys), HashSet::default());
         runs.retain(|view| {
             self.shard.contains_shard(view.run.shard) || view.run.shard.contains_shard(self.shard)
@@ -368,7 +368,7 @@ impl LabelKeeper {
                 });
                 tokio::task::coop::consume_budget().await;
             }
-            let results = test_versions(snapshots, &test, runs.clone(), &tested).await;
+            let results = test_versions(searcher, &test, runs.clone(), &tested).await;
             let passed = tested.iter().zip(results).filter(|(_, is_passed)| *is_passed);
             kept.extend(
                 passed

@@ -7,11 +7,11 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 use tokio::time::timeout;
 
-use super::call::EncodedTask;
+use super::call::{EncodedTask, PartCaller};
 use super::hidden_sets::HiddenSnapshot;
 use super::latency::TaskSize;
 use super::message::{Goal, Output, Task};
-use super::parts::{Division, Scatter};
+use super::parts::{Division, PartTask, Scatter};
 use crate::Result;
 use crate::search::batch::{CandidateSource, SnapshotView};
 use crate::search::collector::{PageBasis, PartialResults};
@@ -21,6 +21,22 @@ use crate::search::ranking::SampleSums;
 use crate::search::request::PreparedSearch;
 use crate::search::scope::Scope;
 use crate::snapshot::CatalogView;
+
+impl PartTask for Arc<EncodedTask> {
+    type Output = Output;
+
+    fn get_catalog(&self) -> &Arc<CatalogView> {
+        &self.catalog
+    }
+
+    fn get_size(&self) -> TaskSize {
+        self.size
+    }
+
+    async fn call_owner(&self, caller: &Arc<PartCaller>) -> Result<Output> {
+        caller.run_task(self).await
+    }
+}
 
 /// One search in the foreign runs of `snapshot`.
 pub(in crate::search) struct ScatteredSearch<'a> {

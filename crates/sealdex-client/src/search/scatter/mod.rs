@@ -33,7 +33,7 @@
 //! **Failures.** The coordinator takes a part from its owner, or else all its runs from their other
 //! owners, so each run counts exactly once. It asks those once the [`owner`] is avoided, a small
 //! search is late by the [`latency`] of all owners, or a large one by that of its other parts. If a run has no owner left, the search is
-//! retried for 5 s and gets 503.
+//! retried for 5 s and gets 503. [`questions`] about runs fail over in the same way.
 
 mod call;
 mod coordinator;
@@ -42,8 +42,10 @@ mod latency;
 mod message;
 mod owner;
 mod parts;
+mod questions;
 mod service;
 
 pub(super) use coordinator::ScatteredSearch;
 pub(super) use parts::{Division, Scatter};
+pub(crate) use questions::AskPart;
 pub(super) use service::PartService;

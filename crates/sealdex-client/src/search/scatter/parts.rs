@@ -15,9 +15,8 @@ use smallvec::{SmallVec, smallvec};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::call::{EncodedTask, PartCaller};
+use super::call::PartCaller;
 use super::latency::{TaskSize, select_owner};
-use super::message::Output;
 use super::owner::{Owner, OwnerGroup, PROBE_INTERVAL};
 use crate::cluster::OPERATION_TIMEOUT;
 use crate::search::scope::Scope;
@@ -32,7 +31,22 @@ const LATE_PART_FACTOR: u32 = 3;
 /// Searches share a division for this long. Then the owners' latencies decide again.
 const DIVISION_LIFETIME: Duration = Duration::from_millis(40);
 
-type Outputs = SmallVec<[Output; 1]>;
+type Outputs<O> = SmallVec<[O; 1]>;
+
+/// A search or a question, which any holder of some runs can answer for those.
+pub(super) trait PartTask: Sync {
+    type Output: Send;
+
+    /// Returns the catalog that has the runs of the parts.
+    fn get_catalog(&self) -> &Arc<CatalogView>;
+
+    fn get_size(&self) -> TaskSize;
+
+    fn call_owner(
+        &self,
+        caller: &Arc<PartCaller>,
+    ) -> impl Future<Output = Result<Self::Output>> + Send;
+}
 
 /// Disjoint parts.
 pub(in crate::search) struct Division {
@@ -173,50 +187,60 @@ impl Scatter {
     }
 
     /// Returns outputs that together have each run of `division` that overlaps `scope` exactly once.
-    pub(super) fn run_task<'a>(
+    pub(super) fn run_task<'a, T: PartTask>(
         &'a self,
         division: &'a Division,
-        task: &'a Arc<EncodedTask>,
+        task: &'a T,
         scope: Scope,
-    ) -> BoxFuture<'a, Result<Vec<Output>>> {
-        let is_needed =
-            move |&index: &usize| scope.overlaps_shard(task.catalog.runs[index].run.shard);
+    ) -> BoxFuture<'a, Result<Vec<T::Output>>> {
         let gathering = async move {
-            if division.orphaned_indexes.iter().any(is_needed) {
+            if overlaps_runs(scope, task.get_catalog(), &division.orphaned_indexes) {
                 let reason = "no gateway that holds a part of the index is available";
                 return Err(Error::Unavailable { reason: reason.into() });
             }
-            let parts = division.parts.iter();
-            let needed = parts.filter(|part| part.caller.run_indexes.iter().any(is_needed));
-            let (start_time, shortest_time) = (Instant::now(), &SetOnce::new());
-            let outputs = try_join_all(needed.map(|part| {
-                let outputs = self.run_in_part(part, task, scope, shortest_time);
-                outputs.inspect_ok(move |_| _ = shortest_time.set(start_time.elapsed()))
-            }));
+            let shortest_time = &SetOnce::new();
+            let outputs = try_join_all(self.start_parts(division, task, scope, shortest_time));
             Ok(outputs.await?.into_iter().flatten().collect())
         };
         gathering.boxed()
     }
 
+    /// Returns [`Self::run_in_part`] for each part of `division` that overlaps `scope`.
+    pub(super) fn start_parts<'a, T: PartTask>(
+        &'a self,
+        division: &'a Division,
+        task: &'a T,
+        scope: Scope,
+        shortest_time: &'a SetOnce<Duration>,
+    ) -> Vec<impl Future<Output = Result<Outputs<T::Output>>> + Send + 'a> {
+        let (parts, start_time) = (division.parts.iter(), Instant::now());
+        let needed =
+            parts.filter(|part| overlaps_runs(scope, task.get_catalog(), &part.caller.run_indexes));
+        Vec::from_iter(needed.map(|part| {
+            let outputs = self.run_in_part(part, task, scope, shortest_time);
+            outputs.inspect_ok(move |_| _ = shortest_time.set(start_time.elapsed()))
+        }))
+    }
+
     /// Returns the output of the part's owner, or else those of its whole fallback. `shortest_time`
     /// is set when the first part has ended the task.
-    async fn run_in_part(
+    async fn run_in_part<T: PartTask>(
         &self,
         part: &Part,
-        task: &Arc<EncodedTask>,
+        task: &T,
         scope: Scope,
         shortest_time: &SetOnce<Duration>,
-    ) -> Result<Outputs> {
+    ) -> Result<Outputs<T::Output>> {
         let owner = &part.caller.owner;
-        let mut call = pin!(part.caller.run_task(task).inspect_err(|error| {
+        let mut call = pin!(task.call_owner(&part.caller).inspect_err(|error| {
             if !matches!(error, Error::InvalidInput { .. }) {
                 owner.avoid_owner(PROBE_INTERVAL);
             }
         }));
         let wait_until_late = async {
-            let hedging = &self.group.hedging[task.size as usize];
+            let hedging = &self.group.hedging[task.get_size() as usize];
             let delay = hedging.lock().begin_task();
-            if task.size != TaskSize::Large {
+            if task.get_size() != TaskSize::Large {
                 sleep(delay).await;
                 if !hedging.lock().try_hedge() {
                     sleep(MAX_TASK_TIME.saturating_sub(delay)).await;
@@ -242,8 +266,9 @@ impl Scatter {
             }
         };
         let run_fallback = || {
-            let divide =
-                || self.divide_runs(&task.catalog, &part.caller.run_indexes, &part.asked_owners);
+            let divide = || {
+                self.divide_runs(task.get_catalog(), &part.caller.run_indexes, &part.asked_owners)
+            };
             let outputs = self.run_task(part.fallback.get_or_init(divide), task, scope);
             outputs.map(|outputs| outputs.map(Outputs::from_vec))
         };
@@ -256,12 +281,16 @@ impl Scatter {
     }
 }
 
+fn overlaps_runs(scope: Scope, catalog: &CatalogView, run_indexes: &[usize]) -> bool {
+    run_indexes.iter().any(|&index| scope.overlaps_shard(catalog.runs[index].run.shard))
+}
+
 /// Returns the first answer of `call` and `fallback`, or else an error once both have failed.
-async fn race_fallback(
+async fn race_fallback<O>(
     owner: &Owner,
-    call: impl Future<Output = Result<Output>>,
-    fallback: impl Future<Output = Result<Outputs>>,
-) -> Result<Outputs> {
+    call: impl Future<Output = Result<O>>,
+    fallback: impl Future<Output = Result<Outputs<O>>>,
+) -> Result<Outputs<O>> {
     let bounded_call = async {
         tokio::select! {
             result = call => result.map(|output| smallvec![output]),
@@ -277,10 +306,10 @@ async fn race_fallback(
 }
 
 /// Returns `result` if it is an answer or a refusal of the request, and otherwise awaits `alternative`.
-async fn complete_with(
-    result: Result<Outputs>,
-    alternative: impl Future<Output = Result<Outputs>>,
-) -> Result<Outputs> {
+async fn complete_with<O>(
+    result: Result<Outputs<O>>,
+    alternative: impl Future<Output = Result<Outputs<O>>>,
+) -> Result<Outputs<O>> {
     match result {
         Ok(_) | Err(Error::InvalidInput { .. }) => result,
         // The first error has the cause, and the last one may only say that no owner is left.

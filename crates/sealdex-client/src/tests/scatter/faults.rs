@@ -301,6 +301,34 @@ async fn large_search_asks_the_other_owner_if_one_answers_only_pings() {
     assert_eq!(request_count.load(Ordering::Relaxed), 1);
 }
 
+/// The start of a question for samples.
+#[derive(Serialize, Deserialize)]
+struct AnySamples;
+
+impl crate::PeerRequest for AnySamples {
+    const METHOD: &'static str = "find-samples";
+    type Reply = ();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_that_fails_a_question_is_replaced_and_then_avoided_as_by_searches() {
+    let documents =
+        (0..200).map(|number| create_document(&format!("d{number}"), &format!("own{number}")));
+    let cluster = start_label_cluster(documents.collect()).await;
+    let (client, request_count) = (cluster.get_client(0), Arc::new(AtomicUsize::new(0)));
+    cluster.get_client(1).register_peer_handler(&request_count, |count, _, AnySamples| {
+        count.fetch_add(1, Ordering::Relaxed);
+        std::future::ready(Err(Error::Unavailable { reason: "it is loading".into() }))
+    });
+    // Without servers it passes no ping, so the avoidance lasts.
+    cluster.servers.set_refused_gateway(Some(&cluster.gateways[1].config.tls));
+    for number in 0..200 {
+        let query = sealdex_text::query::Query::from_keyword(&format!("own{number}"));
+        assert!(client.has_sampled_match(&query, &Restriction::default()).await, "{number}");
+    }
+    assert!(request_count.load(Ordering::Relaxed) <= 2, "{request_count:?}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn revoked_owner_gets_no_query_from_a_coordinator_that_is_cut_off_from_the_log() {
     let cluster = start_label_cluster(create_corpus(DOCUMENT_COUNT)).await;
