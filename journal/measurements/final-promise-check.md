@@ -111,4 +111,5 @@ the Python client and the page; leakage beyond the marker; and any scale above 1
 
 `8a77599a`, with development builds beside the whole test suite, passed seven parts and found no wrong answer or loss. **The unpartitioned rolling upgrade failed on liveness,** and was not repeated.
 One request got 503, "the request waited while the gateway was paused for over 10s", 0.3 s after a server's replacement began. That gateway's injected clock jump had ended 7 s earlier.
-The probable cause is that jump, which the check would then attribute to the replacement, because it counts a failure by its end. That is not shown.
+The probable cause is that jump, which the check would then attribute to the replacement, because it counts a failure by its end. A later trial showed that mechanism: a clock that jumped 60 s ahead while a put waited 3 s for the servers gave this 503, 8.1 s after the jump.
+Without the jump the put succeeded. A gateway cannot tell such a jump from a suspended machine, so the refusal is intended.

@@ -41,6 +41,22 @@ that every healthy gateway searches while the faults last, that the table stops 
 - **Wrong guess:** I expected it to be enough that a minority does not readmit a gateway whose eviction it has seen. Seed 469 had a member that could not reach that gateway, and readmitted it on the votes of two others in every second step. With that fixed, 8,000 seeds passed. CI runs 100.
 - Of 11 planted errors, it found 10. The last, which omits revoked members from the probes, is in code that it replaces by a model.
 
+## Measurements
+
+Development builds on one machine with a load average of 50 to 130, once each. The earlier figures are the tester's on `c8abd800`, except in the last row.
+
+| Fault | Before | After |
+|---|---|---|
+| Three of five gateways lose the servers: the first answer of a healthy one | 24 s | 13 s |
+| One of six is cut off from the others: its first answer | Over 40 s with six million texts | 20 s with 12,000; `/health` fails until then |
+| One of three has 8 Mbit/s in a compaction: the longest phrase search of the others | 35 to over 60 s | 0.32 s |
+| One of four is paused for 400 of each 420 ms: walled puts and phrase searches of the others over 200 ms, after 6 s | 55 of 205; 6 of 401 | 1 of 344; 0 of 435 |
+
+The last row includes the hedging of large tasks and the choice of owners by latency, which landed at the same time. At size a takeover also needs the time to load, now with 8 loads at once instead of 2. That was not measured.
+
+A soak of 14 partial faults on 5 gateways compared 12,499 pages. With one faulty gateway, no search of another failed. It found that [a delayed delete applies after its retry was refused](../../bugs/open/late-attempt-applies-after-refused-retry.md).
+`sealdex-faults run --partitioned --gateways 5 --servers 7 --faults 45 --seed 6104 --rate 200 --clients 6 --gateway-setting indexer.resident_keyword_count=2` had 53 faults, 4 rotations, 132,808 operations and no violation.
+
 ## Costs
 
 - A probe's answer has 16 bytes for each loaded segment. Before `finalize` it has none, so an owner that answers still counts as serving.
