@@ -141,11 +141,12 @@ impl WaitTime {
     fn end_wait(&mut self, end_time: Instant) {
         self.running_count -= 1;
         if let Some(start_time) = self.start_time.take_if(|_| self.running_count == 0) {
-            self.add_micros((end_time - start_time).as_micros().try_into().unwrap_or(u32::MAX));
+            self.add_duration(end_time - start_time);
         }
     }
 
-    fn add_micros(&mut self, micros: u32) {
+    fn add_duration(&mut self, duration: Duration) {
+        let micros = duration.as_micros().try_into().unwrap_or(u32::MAX);
         self.total_micros = self.total_micros.saturating_add(micros);
     }
 
@@ -168,9 +169,9 @@ impl Timeline {
     /// Adds these waits to the current task's timeline, which has waited for them as a whole.
     pub fn add_to_current(&self) {
         let Some(current) = Self::find_current() else { return };
-        let totals = self.0.lock().by_reason.each_ref().map(|time| time.total_micros);
+        let totals = self.0.lock().by_reason.each_ref().map(WaitTime::get_duration);
         let times = &mut current.0.lock().by_reason;
-        times.iter_mut().zip(totals).for_each(|(time, micros)| time.add_micros(micros));
+        times.iter_mut().zip(totals).for_each(|(time, duration)| time.add_duration(duration));
     }
 
     /// Returns the time of each reason that has any. Those of different reasons can overlap.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use sealdex_transport::Lane;
+use sealdex_transport::waits::Timeline;
 use smallvec::smallvec;
 use tokio::sync::oneshot;
 
@@ -22,7 +23,7 @@ pub(super) struct PartQueue(BatchQueue<QueuedPart, ()>);
 
 /// A part in the queue or in a batch. Dropping this abandons it.
 pub(super) struct PendingPart {
-    pub outcome: oneshot::Receiver<PartOutcome>,
+    pub outcome: oneshot::Receiver<(PartOutcome, Timeline)>,
     /// Has the error of a batch that ends without the outcome.
     pub batch: PendingOutcomes<()>,
 }
@@ -51,12 +52,16 @@ impl PartQueue {
 
 impl PendingPart {
     pub async fn receive_outcome(mut self) -> Result<PartOutcome> {
-        tokio::select! {
+        let (outcome, timeline) = tokio::select! {
             biased;
-            Ok(outcome) = &mut self.outcome => return Ok(outcome),
-            result = self.batch.receive_outcomes() => result?,
+            Ok(reply) = &mut self.outcome => reply,
+            result = self.batch.receive_outcomes() => {
+                result?;
+                self.outcome.await?
+            }
         };
-        Ok(self.outcome.await?)
+        timeline.add_to_current();
+        Ok(outcome)
     }
 }
 
@@ -68,15 +73,16 @@ async fn execute_parts(context: &SearchContext, parts: Vec<QueuedPart>) -> Resul
     if !union.is_loaded() {
         Box::pin(union.load_runs(&context.snapshots.cluster)).await?;
     }
+    let timeline = Timeline::default();
     let plans = parts.iter().map(|part| part.plan.clone()).collect();
     let mut executor = context.create_executor(plans, Lane::Interactive, false);
     Arc::get_mut(&mut executor).expect("the executor is new").parts =
-        Some(PartBatch::new(&union, parts));
+        Some(PartBatch::new(&union, parts, timeline.clone()));
     let groups = executor.partition_runs(&union, 0..union.runs.len());
     if let (Some(batch), true) = (&executor.parts, groups.is_empty()) {
         (0..executor.plans.len()).for_each(|index| batch.finish_group(index, &mut [], 1));
     }
-    executor.search_groups(&union, groups, None).try_concat().await?;
+    timeline.observe_future(executor.search_groups(&union, groups, None).try_concat()).await?;
     Ok(vec![(); executor.plans.len()])
 }
 
@@ -125,7 +131,7 @@ mod tests {
         let plan = parts[0].plan.clone();
         assert!(execute_parts(&context, parts).await.is_err());
         let [scanned, probed] = outcomes.try_into().ok().unwrap();
-        let fetched = scanned.await.expect("the part waited for the second round").unwrap();
+        let fetched = scanned.await.expect("the part waited for the second round").0.unwrap();
         assert_eq!(plan.evaluate_run(&catalog.runs[0], fetched.first()).count_ordinals(), 1);
         assert!(probed.await.is_err());
     }

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use sealdex_scheme::search::FetchedLists;
+use sealdex_transport::waits::Timeline;
 use tokio::sync::oneshot;
 
 use super::plan::SearchPlan;
@@ -27,12 +28,14 @@ pub(super) struct RunReplies {
 pub(super) struct QueuedPart {
     pub catalog: Arc<CatalogView>,
     pub plan: Arc<SearchPlan>,
-    pub sender: oneshot::Sender<PartOutcome>,
+    pub sender: oneshot::Sender<(PartOutcome, Timeline)>,
 }
 
 /// Collects the replies of one batch, by plan index.
 pub(super) struct PartBatch {
     run_maps: Vec<RunMap>,
+    /// The waits of the batch so far.
+    timeline: Timeline,
     /// `None` once the outcome is sent.
     parts: Vec<Mutex<Option<RunningPart>>>,
 }
@@ -58,7 +61,7 @@ pub(super) fn store_lists(
 
 impl PartBatch {
     /// `union` has the runs of all `parts` that have a segment.
-    pub fn new(union: &CatalogView, parts: Vec<QueuedPart>) -> Self {
+    pub fn new(union: &CatalogView, parts: Vec<QueuedPart>, timeline: Timeline) -> Self {
         let mut maps = HashMap::<usize, RunMap>::default();
         let run_maps = Vec::from_iter(parts.iter().map(|QueuedPart { catalog, .. }| {
             let find_index = |RunView { run, .. }: &RunView| {
@@ -69,7 +72,11 @@ impl PartBatch {
             maps.entry(Arc::as_ptr(catalog).addr()).or_insert_with(create_map).clone()
         }));
         let start_part = |part| RunningPart { part, fetched: Vec::new(), finished_group_count: 0 };
-        Self { run_maps, parts: parts.into_iter().map(start_part).map(Some).map_into().collect() }
+        Self {
+            run_maps,
+            timeline,
+            parts: parts.into_iter().map(start_part).map(Some).map_into().collect(),
+        }
     }
 
     /// Whether the part at `plan_index` has the run at `run_index` of the batch.
@@ -93,7 +100,8 @@ impl PartBatch {
         if let Some(RunningPart { part, fetched, .. }) =
             slot.take_if(|running| running.finished_group_count == group_count)
         {
-            _ = part.sender.send((!part.plan.is_too_large()).then_some(fetched));
+            let outcome = (!part.plan.is_too_large()).then_some(fetched);
+            _ = part.sender.send((outcome, self.timeline.clone()));
         }
     }
 }
