@@ -39,6 +39,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Keys, groups and walls](decisions/access/directory.md)
 - [Conditional updates, labels and holds](decisions/access/holds.md)
 - [People in the directory, and labels that walls protect](decisions/access/people.md)
+- [Parsing the keywords of a new wall](decisions/access/rule-parsing.md)
 - [Rules that callers share](decisions/access/shared-rules.md)
 - [What a sign-out revokes](decisions/access/sign-out-sessions.md)
 - [Walls and exclusions](decisions/access/walls.md)
@@ -61,10 +62,12 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Rules follow markers and identifying content](decisions/drives/rules-follow-markers.md)
 - [Shared drives](decisions/drives/shared-drives.md)
 - [Synchronizing by recorded entries](decisions/drives/synchronization.md)
+- [Which directories may be a vanished walled one](decisions/drives/vanished-rules.md)
 
 ### files
 
 - [Record format 4 and analyzer 5](decisions/files/analyzer-5.md)
+- [Containers and members record their history](decisions/files/container-history.md)
 - [Splitting a mailbox or an archive into files](decisions/files/container-splitting.md)
 - [One document for each member of a container](decisions/files/containers.md)
 - [Imports copy containers, and own what they leave pending](decisions/files/copied-containers.md)
@@ -73,8 +76,10 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [File formats, OCR and parser isolation](decisions/files/file-formats.md)
 - [One set of fingerprints for every form of a message](decisions/files/fingerprints.md)
 - [Starting parser processes](decisions/files/fork-server.md)
+- [What the entries of members record besides labels](decisions/files/inherited-labels.md)
 - [A replacement matches all members before it writes](decisions/files/member-matching.md)
 - [A pending change excludes everything else](decisions/files/pending-changes.md)
+- [Headers for a load file without a parser process](decisions/files/plain-headers.md)
 - [PST files and large mailboxes](decisions/files/pst.md)
 - [Text that was lost without a warning](decisions/files/silent-text-loss.md)
 - [One time zone for the dates that state none](decisions/files/time-zone.md)
@@ -153,15 +158,19 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 ### resources
 
 - [Background cores](decisions/resources/background-cores.md)
+- [Background work yields the disk and the link](decisions/resources/background-pacing.md)
 - [Separate cores for searches and builds](decisions/resources/core-separation.md)
 - [Permits and stalled tasks](decisions/resources/deadlocks.md)
 - [Fairness and overload](decisions/resources/fairness.md)
 - [Who holds which index](decisions/resources/index-ownership.md)
 - [One memory budget](decisions/resources/memory-budget.md)
 - [Overload, and one fair queue for each class](decisions/resources/overload.md)
+- [Panics, and work that always fails](decisions/resources/panics.md)
+- [The memory of stored records](decisions/resources/record-memory.md)
 - [A limit on the rate of refusals](decisions/resources/refusal-rate.md)
 - [The largest reply to each call](decisions/resources/reply-limits.md)
 - [Threads, batches and shards against the CPU target](decisions/resources/request-threads.md)
+- [An index is served by whoever has loaded it](decisions/resources/served-segments.md)
 - [Transport and thread counts](decisions/resources/transport.md)
 - [Reporting waits](decisions/resources/waits.md)
 - [Request threads that follow the load](decisions/resources/worker-scaling.md)
@@ -176,6 +185,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Facets from an index of their own](decisions/search/facets.md)
 - [The HTTP path of a search](decisions/search/http-search-path.md)
 - [IDs on the gateway](decisions/search/ids-on-the-gateway.md)
+- [Parts that end by themselves, and owners by latency](decisions/search/independent-parts.md)
 - [Large replies and the load generator](decisions/search/large-replies.md)
 - [Permits of large searches](decisions/search/large-search-weights.md)
 - [Several searches in one request](decisions/search/multi-search.md)
@@ -188,6 +198,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Slow and failing owners](decisions/search/slow-owners.md)
 - [The staged search path](decisions/search/staged-search.md)
 - [Searches beside large batches](decisions/search/tail-index.md)
+- [Searching the tail outside the snapshot's lock](decisions/search/tail-outside-the-lock.md)
 - [Pages of phrases and proximities on several gateways](decisions/search/text-pages-on-owners.md)
 
 ### storage
@@ -198,6 +209,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Erasure coding the text lists](decisions/storage/erasure-coded-text-lists.md)
 - [File I/O on servers](decisions/storage/file-io.md)
 - [A server whose segments exceed its memory](decisions/storage/index-beyond-memory.md)
+- [A lost segment is first rebuilt without its text lists](decisions/storage/interim-segments.md)
 - [The merge policy](decisions/storage/merge-policy.md)
 - [Seals and merges at 2,000 text updates a second](decisions/storage/merges-under-updates.md)
 - [Erasure coding of objects](decisions/storage/object-coding.md)
@@ -205,12 +217,14 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [The size of a rewritten pack in the log](decisions/storage/padded-pack-sizes.md)
 - [Small fragments are pages of one file](decisions/storage/page-file.md)
 - [One rewrite in each purge deadline](decisions/storage/purge-schedule.md)
+- [Read leases](decisions/storage/read-leases.md)
 - [Who rebuilds the fragments of a replaced disk](decisions/storage/rebalancing.md)
 - [Records are compressed one by one, in a run's data](decisions/storage/record-compression.md)
 - [Placement of segments](decisions/storage/segment-placement.md)
 - [Small objects have few data fragments, and uploads wait for each other under load](decisions/storage/small-objects.md)
 - [Servers free deleted files in steps](decisions/storage/stepwise-deletion.md)
 - [Text lists stay in three replicas](decisions/storage/text-list-redundancy.md)
+- [A transfer fails only when it makes no progress](decisions/storage/transfers-by-progress.md)
 - [Locating wrong fragments](decisions/storage/wrong-fragments.md)
 
 ### updates
@@ -227,6 +241,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [A pipe in one pass](decisions/updates/piped-imports.md)
 - [One fence for every command](decisions/updates/request-fence.md)
 - [What a restore and a retry may bring back](decisions/updates/restores-and-retries.md)
+- [Seals that wait for no single process](decisions/updates/seals-without-waits.md)
 - [Rounds of an update, and the loss of a leader](decisions/updates/update-rounds.md)
 
 ## Measurements

@@ -7,6 +7,8 @@
 - [An API key's secret followed from a backup, the master key and a guessable `Idempotency-Key`](access/api-key-secret-is-derivable.md)
 - [The audit log could lose its last records](access/audit-records-can-be-lost.md)
 - [A walled admin's backup job counts hidden documents](access/backup-job-counts-hidden-documents.md)
+- [The check of a container's visibility showed servers a wall, and was skipped during a rebuild](access/container-visibility-shows-wall.md)
+- [A copy of an edited walled member gets no label](access/copy-of-unverified-member-escapes-wall.md)
 - [Equal files that moved together got each other's labels](access/equal-files-mix-labels.md)
 - [A restore beside an equal hold freed the documents that were kept under the backup's hold](access/equal-hold-frees-kept-documents.md)
 - [A wall's exception passed to another person after a change of the client ID](access/exception-passes-to-later-holder.md)
@@ -21,6 +23,7 @@
 - [A hold kept the temporary document of a swap](access/hold-keeps-temporary-document.md)
 - [An ID token with another client's `azp`, a future `nbf` or an empty `sub` signed in](access/id-token-claims-are-not-checked.md)
 - [Servers outlive a `sealdex local` that is killed while it starts them](access/killed-local-leaves-processes.md)
+- [The removal of a walled label from one copy ends its inheritance from all](access/label-removal-ends-inheritance.md)
 - [The variants of a label matched in searches, grants, removals and deletions](access/label-variants-match-everywhere.md)
 - [Audit records from a clock that was behind expire early](access/late-clock-expires-audit-records.md)
 - [A move that was pending at the upgrade lost a walled label](access/move-across-upgrade-loses-walled-label.md)
@@ -33,10 +36,13 @@
 - [`delete` does not report the documents that it deleted before an error](access/partial-delete-omits-count.md)
 - [Searches were partial, and a hold did not bind, during reindexing](access/partial-results-during-reindexing.md)
 - [Most calls between gateways are not padded to a power of two](access/peer-calls-lack-padding.md)
+- [An EMLX copy of a message, or one with a BOM, escapes its wall and its deletion](access/prefixed-message-is-not-a-copy.md)
 - [A new issuer URL lifts the walls on former names and IDs](access/provider-change-lifts-walls.md)
 - [Walls of ranges abort the gateway](access/ranges-of-walls-exhaust-memory.md)
 - [Reindexing took documents out of a hold, and dropped an imported date](access/reindexing-takes-documents-out-of-holds.md)
+- [A label that an earlier gateway removed from an upload still spread to copies](access/removed-label-of-upload-spreads.md)
 - [Uploads fail until a restart once the spool directory is removed](access/removed-spool-directory.md)
+- [A renumbered member regains a label of its container that an admin removed](access/renumbered-member-regains-removed-label.md)
 - [`add --replace` removed a walled label](access/replace-drops-walled-label.md)
 - [A replaced admin key stayed valid on other gateways](access/replaced-admin-key-stays-valid.md)
 - [A request in progress outlives a revocation, a wall or its key's expiry](access/request-outlives-its-access.md)
@@ -47,6 +53,7 @@
 - [A file that vanishes and returns leaves a wall on a period](access/returning-file-escapes-period-wall.md)
 - [A copy escaped its wall if the original was new](access/same-day-copy-escapes-wall.md)
 - [A bundle that was copied back from a server ran a command on the trusted machine](access/server-bundle-runs-command.md)
+- [After four setting conflicts, an update could follow its caller's revocation](access/setting-conflicts-drop-access-check.md)
 - [A sign-in or a name fails in common deployments](access/sign-in-fails-in-common-deployments.md)
 - [A gateway whose audit disk hangs stays healthy](access/stalled-audit-disk-keeps-health.md)
 - [A standby kept a person's older groups, and tokens that its source had revoked](access/standby-keeps-older-groups-and-tokens.md)
@@ -130,10 +137,13 @@
 - [A restore does not quarantine a deleted document whose ID was used again](backups/reused-id-escapes-quarantine.md)
 - [The second release opens a migrated data directory](backups/second-release-opens-migrated-data.md)
 - [One extra full backup made a weekday rotation fail in every later week](backups/stale-file-blocks-incremental-backups.md)
+- [A standby keeps a removed message without its mailbox's wall](backups/standby-keeps-unwalled-member.md)
+- [A standby refuses every backup once a held mailbox has grown](backups/standby-refuses-grown-held-mailbox.md)
 - [A store removed a backup's walls and holds, and the restore succeeded](backups/store-strips-walls-and-holds.md)
 - [A terminated export leaves plaintext in a hidden file](backups/terminated-export-leaves-plaintext.md)
 - [A truncated export counted as complete](backups/truncated-export-accepted.md)
 - [A restore with `--trust-labels` returns a member without its container's label](backups/trusted-restore-omits-container-label.md)
+- [The bytes of a container are served with a deleted member where their mark is missing](backups/unmarked-bytes-serve-deleted-member.md)
 - [A client that stops reading is never disconnected](backups/unread-response-keeps-slot.md)
 - [An admin behind a wall replaced hidden documents through a restore](backups/walled-admin-restores.md)
 
@@ -178,6 +188,7 @@
 - [The advised command for a mailbox stores a deleted message](drives/advice-revives-deleted-message.md)
 - [Gathered uploads of `AsyncClient` run out of file descriptors](drives/async-uploads-exhaust-descriptors.md)
 - [A rename that changes only the case leaves the old document, and its labels, behind](drives/change-of-case-is-no-move.md)
+- [A removed walled directory fails the files of every later new directory](drives/closed-matter-blocks-new-directories.md)
 - [Concurrent updates of one document without a key timed out](drives/concurrent-updates-of-one-document.md)
 - [`add --sync` never stores a copy of a file of which one copy was deleted](drives/copy-of-deleted-file-is-skipped.md)
 - [A new copy of a file that had moved after its delete was never stored](drives/copy-of-moved-deleted-file-is-skipped.md)
@@ -195,6 +206,7 @@
 - [An edit of a moved file drops the label changes of its old document](drives/edit-after-move-drops-labels.md)
 - [An edited and renamed ZIP file is stored without the wall of its members](drives/edited-archive-escapes-wall.md)
 - [A file with the name and the birth time of a removed one destroys its document](drives/equal-birth-time-replaces-document.md)
+- [Equal birth times took a mailbox's labels, and made advice miss a move](drives/equal-birth-times-mislead-the-plan.md)
 - [An expiry's UTC offset was ignored after a fraction of a second](drives/expiry-ignores-offset.md)
 - [A file that one synchronization refuses is stored by the next](drives/failed-file-is-stored-by-next-run.md)
 - [A moved file lost its labels if its upload failed](drives/failed-move-drops-labels.md)
@@ -203,12 +215,14 @@
 - [The first `add` after an upgrade sets the spelling of later IDs](drives/first-spelling-after-upgrade-sets-ids.md)
 - [One file that exceeds the gateway's spool stops `add`](drives/full-spool-stops-add.md)
 - [`--expand-attachments` silently skips a held mailbox](drives/held-mailbox-is-not-expanded.md)
+- [A new file at the path of a renamed one counts as that file](drives/inserted-file-takes-labels.md)
 - [A deleted document returned if another key resumed an interrupted `add`](drives/interrupted-add-is-resumed-with-another-key.md)
 - [A deleted document returns after an interrupted `add`](drives/interrupted-add-revives-deleted.md)
 - [The rerun of an interrupted directory rename drops the labels of edited files](drives/interrupted-rename-drops-labels.md)
 - [One unreadable file stops a server at every start](drives/io-error-stops-server.md)
 - [A file's label changes were copied to another existing file](drives/label-changes-reach-another-file.md)
 - [A file gets the labels of an unrelated one](drives/labels-cross-between-files.md)
+- [In a listing of over 30,000 new files, a copy of a new walled member can lack its label](drives/large-listing-stores-member-copy-first.md)
 - [A new link made a synchronization delete another directory's documents](drives/link-deletes-documents-of-its-target.md)
 - [`local` kept unencrypted copies of both master keys after `protect-key`](drives/local-keeps-plaintext-key-copies.md)
 - [Renumbering over 1,000 files fails them all](drives/long-rename-chain-fails.md)
@@ -249,6 +263,7 @@
 - [A second `From:` line hid the date of a memo](drives/second-author-hides-memo-date.md)
 - [A second ID that was deleted before the upgrade returned once](drives/second-id-deleted-before-upgrade-returns.md)
 - [The second synchronization deleted a lost mount](drives/second-sync-deletes-lost-mount.md)
+- [A file that is edited in place gives its labels to another with its former content](drives/shared-content-moves-labels.md)
 - [Among equal files, a similar path outweighed the inode](drives/similar-path-outweighs-inode.md)
 - [An overlapping synchronization undoes a later one](drives/stale-command-undoes-later-one.md)
 - [The link of an interrupted move later removes the original's labels](drives/stale-move-link-removes-labels.md)
@@ -257,6 +272,8 @@
 - [A file of a command that cannot see a lost mount lets `--sync --delete` delete the share](drives/unlisted-file-ends-mount-refusal.md)
 - [A name that is not UTF-8, or a dangling link, blocks every deletion of a drive](drives/unreadable-name-blocks-deletions.md)
 - [The upgrade step `add DIRECTORY --public` stores deleted documents again](drives/upgrade-step-revives-deletions.md)
+- [New files of a renamed walled directory are stored without its label](drives/vanished-rule-is-not-required.md)
+- [A walled writer stores the new files of a renamed walled directory without its label](drives/walled-writer-adds-to-renamed-directory.md)
 - [A writer behind a wall could record a walled file as deleted](drives/writer-records-file-as-deleted.md)
 
 ## files
@@ -290,6 +307,8 @@
 - [A CSV record was read as one amount](files/csv-record-read-as-amount.md)
 - [A damaged entry of an archive deletes the members of its nested container](files/damaged-entry-deletes-members.md)
 - [A damaged version of a deleted PST item is stored again](files/damaged-pst-item-returns.md)
+- [A first expansion deletes an attachment whose duplicate was deleted](files/deleted-duplicate-takes-stored-attachment.md)
+- [A deleted message returns if a replacement gives it another key](files/deleted-message-returns-under-another-key.md)
 - [A deletion by date took a mailbox whose unread messages do not match](files/deletion-ignores-unread-members.md)
 - [A deleted member returns if its ID differed from its key](files/deletion-of-displaced-member-is-lost.md)
 - [Different messages count as equal, and equal ones as different](files/different-messages-count-as-equal.md)
@@ -353,12 +372,14 @@
 - [A series of quoted messages was indexed 32 times](files/quoted-messages-indexed-repeatedly.md)
 - [A struck word and its replacement are one word](files/redline-joins-words.md)
 - [The versions of a scanned redline displaced later pages, and matched deletions](files/redline-versions-displace-pages.md)
+- [Long matches in a redline, uncompressed RTF bodies and ANSI folder names were missed](files/redlines-and-outlook-items-lose-text.md)
 - [Reindexing never ended](files/reindexing-never-ends.md)
 - [Reindexing of large texts repeats its work, and starves on a busy machine](files/reindexing-repeats-its-analysis.md)
 - [An attachment that stays in its message escapes its wall](files/remaining-attachment-escapes-wall.md)
 - [A renumbered archive or mailbox gives labels and deletions to other members](files/renumbered-archive-moves-deletions.md)
 - [A replacement removes a `folder:` label that a user gave to a message](files/replacement-removes-given-folder-label.md)
 - [A replacement returns a `folder:` label that an admin removed](files/replacement-returns-removed-folder-label.md)
+- [A replacement that adds a held label and drops a member ends half applied](files/replacement-with-held-label-applies-half.md)
 - [The retry of an upload was not recognized by a gateway that extracted other text](files/retry-with-other-extraction.md)
 - [A message that was saved as `.txt` had no fields](files/saved-text-message-has-no-fields.md)
 - [Phrases between scanned pages and text pages of a PDF were wrong](files/scan-join-ignores-text-pages.md)
@@ -400,6 +421,7 @@
 ## log
 
 - [A gateway with a wrong key adopts the log of 0.1.0](log/adoption-under-wrong-key.md)
+- [A gateway that had fallen behind deposed the leader](log/download-deposes-leader.md)
 - [An election discards an update that a reachable server has](log/election-ignores-longest-log.md)
 - [Failed gateways delay all writers, and the delays add up](log/failed-gateways-delay-updates.md)
 - [A leader's false `JobChanged` lets a restore revive a revoked key](log/false-job-rejection-skips-tombstone.md)
@@ -430,6 +452,7 @@
 - [Relayed entries continue a forked log](log/relay-splices-forked-log.md)
 - [`node remove` beside a hung disk stopped the cluster for good](log/removal-beside-hung-disk-stops-cluster.md)
 - [One follower's repair sessions make uploads, imports and backups fail](log/repair-sessions-exclude-uploads.md)
+- [Repairs made the leader of a bare majority hand over](log/repairs-cost-leader.md)
 - [A lying majority may leave a gateway in a key epoch whose keys it lacks](log/replica-in-epoch-without-keys.md)
 - [Adding a removed server's number again lets an old disk fork the cluster, or stops a restart](log/reused-server-number.md)
 - [A revoked gateway stopped the others](log/revoked-gateway-stops-others.md)
@@ -457,6 +480,7 @@
 - [`30 € 100` was read as `30` and `€100`](queries/currency-between-numbers.md)
 - [A deletion by query took files on the strength of text that was never read](queries/deletion-trusts-unread-text.md)
 - [A denied keyword, or the advice of its refusal, left one of its terms visible](queries/denied-keyword-hides-too-few-terms.md)
+- [Wildcards, word forms and ranges missed documented matches](queries/documented-matches-are-missed.md)
 - [A dotted keyword matched an unrelated word, and another lost matches](queries/dotted-keyword-matches-other-word.md)
 - [An empty line in a spreadsheet cell ended a phrase](queries/empty-line-in-cell-breaks-phrase.md)
 - [A search with families read two snapshots](queries/families-from-two-snapshots.md)
@@ -517,24 +541,35 @@
 ## resources
 
 - [An abandoned search kept a thread busy for minutes](resources/abandoned-search-keeps-running.md)
+- [Concurrent saves exceeded the quotas of saved searches](resources/concurrent-saves-exceed-quota.md)
 - [Idle connections take all file descriptors](resources/connections-exhaust-descriptors.md)
 - [A change of a large container crashed the gateways, stuck halfway, or never committed](resources/container-change-ignores-its-size.md)
 - [One request for directory labels aborts the gateway](resources/directory-labels-abort-gateway.md)
 - [A data directory stays locked after its owner has closed it](resources/directory-lock-outlives-its-owner.md)
 - [Tables of identifiers abort the gateway at every start](resources/distinct-words-abort-seal.md)
+- [The manifests of exports exhausted a gateway's memory](resources/export-manifests-exhaust-memory.md)
 - [One unreachable address of a name hides its server](resources/first-address-hides-server.md)
 - [A server with the snapshot of another cluster neither rejoins nor exits](resources/foreign-snapshot-stalls-server.md)
 - [A full tail reserve makes the log's state too large to send](resources/full-reserve-exceeds-a-frame.md)
+- [A gateway dropped indexes that no other gateway had](resources/gateway-drops-index-that-nobody-serves.md)
+- [Gateways without servers prevented their own replacement](resources/gateways-without-servers-block-the-vote.md)
+- [`/health` passed on a gateway that could not search](resources/health-passes-without-an-index.md)
 - [A server under an address space limit refuses segments too early](resources/locked-segments-exhaust-address-space.md)
+- [Runs of long labels exceed the memory of a build](resources/long-labels-exceed-run-memory.md)
 - [A chain in the wrong order failed only after it had installed old settings](resources/misordered-chain-installs-settings.md)
 - [One writer fills the tail for all users](resources/one-writer-fills-the-tail.md)
 - [`-o /dev/fd/1` replaces the file that the output is appended to](resources/output-replaces-appended-file.md)
 - [Tables beyond the memory budget are plaintext files](resources/overflow-tables-are-plaintext.md)
 - [The members of an imported file can stall a deletion by query](resources/overlapping-members-stall-deletion.md)
+- [Panics and endless failures are silent](resources/panics-and-endless-failures-are-silent.md)
+- [A large pipelined request hid a disconnect](resources/pipelined-request-hides-disconnect.md)
 - [One reply of one follower exhausted a gateway's memory](resources/reply-exhausts-gateway-memory.md)
 - [A restore waited for memory that it held itself](resources/restore-waits-for-its-own-memory.md)
+- [One slow owner stalled the searches and publications of healthy gateways](resources/slow-owner-stalls-other-gateways.md)
+- [Small requests for a large record exhausted a gateway's memory](resources/small-requests-for-large-records-exhaust-memory.md)
 - [The command line hangs if a gateway stalls within an error reply](resources/stalled-error-reply-hangs-cli.md)
 - [`node remove` waits for a timeout at every object while a remaining server stalls](resources/stalled-holder-delays-removal.md)
+- [One reader's field tests stopped every search and update of a gateway](resources/tail-scan-holds-the-lock.md)
 - [Tests with several threads failed now and then with "Bad file descriptor"](resources/test-threads-share-connection-pool.md)
 - [A restarting gateway briefly judged that its indexes do not fit](resources/tiny-segment-inflated-the-index-estimate.md)
 - [Two transfers can wait for each other's memory](resources/transfers-wait-for-each-other.md)
@@ -551,7 +586,9 @@
 - [`compact` missed the copy that a running merge had made](storage/compact-misses-copy-of-running-merge.md)
 - [`compact` returns without merging the shards below a split](storage/compact-skips-shards-below-split.md)
 - [`compact` waited a minute for a transition that nobody started](storage/compact-waits-for-a-lost-transition.md)
+- [A compaction stalled searches and updates for seconds](storage/compaction-stalls-requests.md)
 - [The get of a content failed while a server restarted](storage/content-read-is-not-retried.md)
+- [A gateway that reached one server made it copy the whole index](storage/cut-off-gateway-fills-one-server.md)
 - [A damaged last log record can pass for an interrupted write](storage/damaged-record-passes-for-torn-write.md)
 - [A server whose `files` directory is deleted never stores a file again](storage/deleted-files-directory.md)
 - [The length in a fragment's header was used before it was checked](storage/fragment-header-sets-allocation.md)
@@ -559,14 +596,18 @@
 - [`rotate-key` waits without end while one server has a full disk](storage/full-disk-blocks-rotation.md)
 - [The command line panics if its output is on a full disk](storage/full-output-disk-panics.md)
 - [Object repair, and with it `node add`, never finishes while one disk is full](storage/full-server-blocks-object-repair.md)
+- [Label changes use up the reserve of a full cluster](storage/label-changes-use-up-reserve.md)
 - [A merge could exceed the pair limit of a segment at every attempt](storage/merge-exceeds-pair-limit.md)
 - [One text blocks every seal](storage/nested-word-blocks-seals.md)
 - [A segment that claimed an obsolete format passed every check, and repair spread it](storage/obsolete-header-skips-checks.md)
 - [An open import postpones the purge past its deadline](storage/open-import-postpones-purge.md)
 - [Passes and parts of a heavy merge or import stay without segments](storage/parts-of-heavy-builds-lack-segments.md)
+- [Placement ignored free space, and left a server without a segment](storage/placement-ignores-free-space.md)
 - [A proxy that normalizes paths selects another document](storage/proxy-changes-document-id.md)
 - [A repair, a killed import or a gateway's restart kept a deleted content too long](storage/purge-misses-repairs-and-restarts.md)
 - [The purge showed servers that a delete hit a document, and its shard](storage/purge-reveals-deleted-document.md)
+- [Readers lose their snapshot in a compaction](storage/readers-lose-their-snapshot.md)
+- [Rebalancing never ended under steady updates](storage/rebalancing-never-ends.md)
 - [Label changes keep deleted content on the servers, and a rotation from finishing](storage/relabeling-keeps-old-object.md)
 - [A removal discards the last intact fragments of an object](storage/removal-discards-last-intact-fragments.md)
 - [Replaced disks were never refilled while the other servers had under 4 GiB free](storage/repair-waits-for-free-space.md)
@@ -579,6 +620,7 @@
 - [`status` counted a server that could store no file as intact](storage/status-counts-read-only-directory.md)
 - [An import acknowledged a large file that no scrub, `verify` or repair had seen](storage/streamed-file-is-unknown-to-repair.md)
 - [Servers saw two sizes of one text list](storage/text-list-has-two-sizes.md)
+- [Index loads, packing and S3 backups restart without end on a slow link](storage/transfers-restart-on-a-slow-link.md)
 - [One file that a server could not unlink stopped its purge, and every key rotation](storage/undeletable-file-stops-purge.md)
 - [A stored file that cannot be opened counted as intact](storage/unopenable-file-counts-as-intact.md)
 - [Files that could not be opened flooded a server's log](storage/unopenable-files-flood-log.md)
@@ -598,6 +640,7 @@
 - [A denied word refused imports for ever, and every text after an upgrade](updates/denied-word-refuses-imports-and-texts.md)
 - [A complete atomic import was refused after a half-close](updates/disconnect-drops-atomic-import.md)
 - [An import failed if disks were replaced while it received contents](updates/disk-replacements-fail-import.md)
+- [The delete of a container that an import has yet to store leaves its members for a while](updates/early-delete-leaves-members.md)
 - [An import line with an empty text erases a stored file](updates/empty-text-erases-content.md)
 - [The fencing test took a late seal for a late change](updates/fencing-test-counted-a-late-seal.md)
 - [The test of late attempts failed on a restore's slow retry](updates/fencing-test-fails-on-slow-restore.md)
@@ -615,6 +658,8 @@
 - [The retry of an import was refused for a line that it has stored](updates/import-retry-refuses-stored-line.md)
 - [Servers saw whether an import replaced a stored document](updates/import-reveals-replacement.md)
 - [A document that is deleted during its import exists afterwards](updates/import-revives-deleted-document.md)
+- [An import revives the members of a deleted container whose ID is used again](updates/import-revives-members-of-reused-id.md)
+- [An import leaves a walled label on a container, but not on its members](updates/import-separates-labels-of-container-and-members.md)
 - [An import undid the delete of anyone under a wall, and a deletion by query](updates/import-undoes-delete-of-equal-labels.md)
 - [An imported word matched a label query and a grant](updates/imported-word-matches-label.md)
 - [Two different imports with the same first document conflict](updates/imports-with-same-first-document-conflict.md)
@@ -626,6 +671,7 @@
 - [The retry of a long import in batches put an ID's first line over its last](updates/long-batch-import-retry-restores-first-line.md)
 - [A long import expired on a busy cluster](updates/long-import-expires.md)
 - [A member keeps a label that a concurrent import removes from its container](updates/member-keeps-label-after-concurrent-import.md)
+- [One slow server or gateway stopped all updates](updates/one-slow-process-stops-updates.md)
 - [A very large imported document refuses every label change](updates/oversized-record-refuses-labels.md)
 - [The retry of a PATCH reported a version that never existed](updates/patch-retry-reported-false-version.md)
 - [A pause of 3 s fails a running import](updates/pause-fails-running-import.md)

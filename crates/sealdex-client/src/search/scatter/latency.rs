@@ -21,8 +21,9 @@ const MEAN_DECAY_TIME: Duration = Duration::from_millis(250);
 const MIN_SAMPLE_WEIGHT: f32 = 1.0 / 32.0;
 /// Is added to each mean round trip, so that differences within one machine or rack do not count.
 const BASE_COST: Duration = Duration::from_millis(2);
-/// A later owner is never asked unless its round trip is shorter than that of an earlier one, and
-/// always if it is shorter by the square of this factor. Between those, the owners share the searches.
+/// A later owner is asked if its cost is lower by this factor. Each move costs hidden sets and parts.
+const PREFERENCE_FACTOR: f32 = 2.5;
+/// Each cost is multiplied by up to this, so that two owners share the searches over a range of latencies.
 const MAX_COST_FACTOR: f32 = 1.6;
 
 /// A call ends with its last task, so only tasks of one size share it.
@@ -61,7 +62,7 @@ pub(super) fn select_owner(costs: &[Option<Duration>]) -> usize {
     let Some(&Some(first_cost)) = costs.first() else { return 0 };
     let later = (1..costs.len()).filter_map(|index| Some((costs[index]?, index))).min();
     later
-        .filter(|(cost, _)| cost.mul_f32(MAX_COST_FACTOR) < first_cost)
+        .filter(|(cost, _)| cost.mul_f32(PREFERENCE_FACTOR) < first_cost)
         .map_or(0, |(_, index)| index)
 }
 
@@ -141,7 +142,7 @@ mod tests {
 
     #[test]
     fn share_of_the_other_owner_rises_with_the_latency_of_the_preferred_one() {
-        let shares = [1, 3, 5, 6, 8, 12, 400].map(|millis| measure_second_share([millis, 3]));
+        let shares = [1, 5, 8, 10, 14, 19, 400].map(|millis| measure_second_share([millis, 3]));
         assert!(shares.is_sorted(), "{shares:?}");
         assert_eq!((shares[1], shares[5]), (0.0, 1.0));
         assert!((0.3..0.7).contains(&shares[3]), "{shares:?}");
