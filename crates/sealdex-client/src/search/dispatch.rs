@@ -30,33 +30,6 @@ const MIN_SPACING_PER_20_SERVERS: Duration = Duration::from_millis(1);
 /// servers are fewer than this (`journal/decisions/search/batch-pipelining.md`).
 const MAX_SPARSE_SERVER_BATCHES: usize = 30;
 
-/// A batch of parts that has this many waits as long as one that calls all servers.
-const BUSY_BATCH_PARTS: usize = 32;
-
-/// What a batch sends, which decides how closely the next one may follow.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum BatchKind {
-    /// A barrier, which calls most servers.
-    Searches,
-    /// Only the rounds of the local runs.
-    Parts,
-}
-
-impl BatchKind {
-    /// Returns the number of servers by which the wait after a batch of `search_count` scales.
-    fn count_servers(self, snapshots: &Snapshots, search_count: usize) -> u32 {
-        let server_count = snapshots.cluster.log.count_scaling_servers();
-        if self == Self::Searches {
-            return server_count;
-        }
-        let catalog = snapshots.get_cached_catalog();
-        let runs = catalog.runs.iter().filter(|view| view.is_local() && view.run.has_segment());
-        // Under load, fewer messages gain more than an earlier start.
-        let busy_count = server_count * search_count as u32 / BUSY_BATCH_PARTS as u32;
-        (runs.count() as u32).max(busy_count).clamp(1, server_count)
-    }
-}
-
 /// The searches of one call, which join the same batch. Usually there is one.
 struct QueuedSearches<S, O> {
     searches: SmallVec<[S; 1]>,
@@ -83,16 +56,10 @@ pub(super) struct BatchQueue<S, O>(mpsc::Sender<QueuedSearches<S, O>>);
 impl<S: Send + 'static, O: Send + 'static> BatchQueue<S, O> {
     pub fn start<F: Future<Output = Result<Vec<O>>> + Send + 'static>(
         snapshots: &Arc<Snapshots>,
-        kind: BatchKind,
         execute_batch: impl Fn(Vec<S>) -> F + Send + 'static,
     ) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
-        snapshots.cluster.spawn_task(dispatch_batches(
-            snapshots.clone(),
-            kind,
-            receiver,
-            execute_batch,
-        ));
+        snapshots.cluster.spawn_task(dispatch_batches(snapshots.clone(), receiver, execute_batch));
         Self(sender)
     }
 
@@ -118,7 +85,6 @@ async fn dispatch_batches<
     F: Future<Output = Result<Vec<O>>> + Send + 'static,
 >(
     snapshots: Arc<Snapshots>,
-    kind: BatchKind,
     mut queue: mpsc::Receiver<QueuedSearches<S, O>>,
     execute_batch: impl Fn(Vec<S>) -> F,
 ) {
@@ -132,6 +98,7 @@ async fn dispatch_batches<
             pacer.record_overlap();
         }
         wait_for_ready_searches(|| queue.len()).await;
+        let server_count = snapshots.cluster.log.count_scaling_servers();
         let capacity = MAX_BATCH_SEARCHES.min(queue.len() + 1);
         let (mut searches, mut replies) =
             (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
@@ -151,7 +118,6 @@ async fn dispatch_batches<
         }
         let is_full = searches.len() >= MAX_BATCH_SEARCHES;
         pacer.record_start(searches.len());
-        let server_count = kind.count_servers(&snapshots, searches.len());
         let is_small = searches.len() < BUSY_BATCH_SEARCHES;
         // Under load, fewer messages gain more than an earlier start.
         let interval = BATCH_INTERVAL_PER_SERVER * server_count * if is_small { 1 } else { 2 };

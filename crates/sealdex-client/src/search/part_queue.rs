@@ -13,7 +13,7 @@ use smallvec::smallvec;
 use tokio::sync::oneshot;
 
 use super::batch::SearchContext;
-use super::dispatch::{BatchKind, BatchQueue, PendingOutcomes};
+use super::dispatch::{BatchQueue, PendingOutcomes};
 use super::plan::SearchPlan;
 use super::replies::{PartBatch, PartOutcome, QueuedPart};
 use crate::Result;
@@ -31,7 +31,7 @@ pub(super) struct PendingPart {
 impl PartQueue {
     pub fn start(context: Arc<SearchContext>) -> Self {
         let snapshots = context.snapshots.clone();
-        Self(BatchQueue::start(&snapshots, BatchKind::Parts, move |parts: Vec<QueuedPart>| {
+        Self(BatchQueue::start(&snapshots, move |parts: Vec<QueuedPart>| {
             let context = context.clone();
             // After an error the coordinators retry, perhaps with other runs.
             async move { execute_parts(&context, parts).await }

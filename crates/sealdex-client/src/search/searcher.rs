@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
 use super::collector::{PageBasis, PartialResults, ResultCollector};
-use super::dispatch::{BatchKind, BatchQueue};
+use super::dispatch::BatchQueue;
 use super::evaluate::Evaluator;
 use super::mask::Mask;
 use super::permits::{LargeSearchLimit, MAX_CONCURRENT_LARGE_SEARCHES, MAX_WEIGHT};
@@ -70,36 +70,31 @@ impl Searcher {
         let evaluator = Arc::new(Evaluator::start(context.clone()));
         let scatter = Arc::new(Scatter::new(snapshots.clone()));
         let (shared_evaluator, shared_scatter) = (evaluator.clone(), scatter.clone());
-        let queue = BatchQueue::start(
-            &snapshots,
-            BatchKind::Searches,
-            move |searches: Vec<PlannedSearch>| {
-                let context = shared_evaluator.context.clone();
-                // The rounds of all parts run beside the barrier, on the runs that the snapshot will probably have.
-                let expected = context.snapshots.get_cached_catalog();
-                let (start_time, mut prefetched) = (Instant::now(), None);
-                if expected.is_partitioned()
-                    && expected.is_loaded()
-                    && context.snapshots.has_recent_barrier()
-                {
-                    prefetched = Some(shared_scatter.prefetch_parts(&searches, &expected));
-                    let parts =
-                        searches.iter().map(|(search, plan)| (&**search, plan.id, plan.scope));
-                    shared_evaluator.prefetch_parts(parts, expected.get_local_view());
-                }
-                async move {
-                    let outcomes = context
-                        .snapshots
-                        .retry_search(false, || context.execute_batch(&searches))
-                        .await?;
-                    context.snapshots.record_barrier(start_time);
-                    let pending = searches.iter().zip(outcomes).map(|((_, plan), batched)| {
-                        PendingSearch { scope: plan.scope, batched, prefetched: prefetched.clone() }
-                    });
-                    Ok(pending.collect())
-                }
-            },
-        );
+        let queue = BatchQueue::start(&snapshots, move |searches: Vec<PlannedSearch>| {
+            let context = shared_evaluator.context.clone();
+            // The rounds of all parts run beside the barrier, on the runs that the snapshot will probably have.
+            let expected = context.snapshots.get_cached_catalog();
+            let (start_time, mut prefetched) = (Instant::now(), None);
+            if expected.is_partitioned()
+                && expected.is_loaded()
+                && context.snapshots.has_recent_barrier()
+            {
+                prefetched = Some(shared_scatter.prefetch_parts(&searches, &expected));
+                let parts = searches.iter().map(|(search, plan)| (&**search, plan.id, plan.scope));
+                shared_evaluator.prefetch_parts(parts, expected.get_local_view());
+            }
+            async move {
+                let outcomes = context
+                    .snapshots
+                    .retry_search(false, || context.execute_batch(&searches))
+                    .await?;
+                context.snapshots.record_barrier(start_time);
+                let pending = searches.iter().zip(outcomes).map(|((_, plan), batched)| {
+                    PendingSearch { scope: plan.scope, batched, prefetched: prefetched.clone() }
+                });
+                Ok(pending.collect())
+            }
+        });
         Arc::new(Self {
             context,
             _service: PartService::start(evaluator.clone()),
