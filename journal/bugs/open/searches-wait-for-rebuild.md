@@ -4,6 +4,7 @@ Found by a model review. **This is still open.**
 
 **How it shows.** With 7 or more servers, the three replicas of a segment are a minority. While they are down, searches get 503 until a gateway has rebuilt the segment from its run's records:
 11 s in small runs, and 102 s [at 50,000,000 documents](../../decisions/storage/bulk-transfers.md#rebuilds). No answer is wrong and nothing is lost.
+An [interim segment](../../decisions/storage/interim-segments.md) shortens that for keyword searches in texts.
 
 **Cause.** A result needs every segment, and a segment has three replicas in a cluster of any size.
 

@@ -35,6 +35,19 @@ Earlier releases would, so none is built before `upgrade finalize`.
 
 A search that fails while a segment above 64 MiB has no replica is not retried, and neither is a text search while there is an interim segment.
 
+## Results
+
+The same two segments, in three alternating pairs of runs under a load of 50 to 110. The later build also has other changes of that hour.
+
+| | Before | After |
+|---|---|---|
+| Keyword searches return, s | 17.3, 18.5, 16.6 | 12.3, 10.7, 8.0 |
+| Phrases return, s | the same | 28.6, 26.5, 17.2 |
+| A refusal takes | 5 s | under 0.1 s, and up to 2.4 s before the loss is detected |
+
+No get or put failed in either. **The goal is missed:** by calculation, 375,000 texts of 6 million still need about 50 s, most of it for the upload to one server.
+Only a segment that is spread over servers can do better.
+
 ## Costs
 
 - Phrases, proximities and prefixes return later than before, by the time of the first step. So do the searches of users whose walls have one.

@@ -32,13 +32,15 @@ Single runs on a shared machine, with the link shaped on loopback.
 
 | | Before | After |
 |---|---|---|
-| First search at 20 Mbit/s. Without a limit the start carries 85 MiB, which would need 36 s | none in 166 s; 410 MiB | 34 to 55 s; 83 to 139 MiB |
+| First search at 20 Mbit/s, in eleven runs after the change | none in 166 s; 410 MiB | 33 to 55 s; 80 to 139 MiB |
 | Traffic 90 s after the last of 36 uploads at 25 Mbit/s; then an upload of 200 KB | a full link; 8 to over 60 s | none; 0.2 s |
 | A file of 70 MiB at 25 Mbit/s | 503 | stored |
 | An S3 backup of 272 MiB at 10 Mbit/s, which needs 228 s | 17 MiB stored in 270 s | complete in 234 s |
+
+The slower starts received a further 37 MB in equal parts from ten servers, probably for the audit of the new objects. With two of five servers at 400 kbit/s, the first search took 3.3 s.
 
 ## Costs and limits
 
 - A server that sends 16 KiB in each idle timeout can prolong a call that has no other source, such as rebalancing's check of its own fragment.
 - After a useless hedge, a read from a slow server waits longer for its own: at most 50 hedge delays for each read before it, which is 9 s for a part of an index.
-- One attempt to download the cluster state still ends after 60 s. That bounds how long a lying leader can pretend to have a large state.
+- The download of the cluster state counts only whole chunks as progress, and [still fails at 5 Mbit/s](../../bugs/open/large-state-on-a-slow-link.md).

@@ -101,6 +101,17 @@ mod tests {
         }
     }
 
+    /// An open bug: journal/bugs/open/large-state-on-a-slow-link.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a chunk is still arriving")]
+    async fn download_is_in_progress_between_slow_chunks() {
+        let downloads = Downloads::default();
+        downloads.record_progress();
+        // A chunk of the state and one of commands share 5 Mbit/s.
+        advance(Duration::from_secs(13)).await;
+        assert!(downloads.is_in_progress(), "the download ends while a chunk is still arriving");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn leader_cannot_extend_a_download_without_a_success() {
         let downloads = Downloads::default();
