@@ -339,7 +339,7 @@ def test_seals_of_many_versions_of_a_large_record_stay_within_the_memory_cap(sta
     settings = {"memory_budget_bytes": BUDGET_BYTES}
     cluster = start_cluster(1, options=["--gateway-threads=4"], settings=settings)
     cluster.put_document("ledger", LEDGER_TEXT[: len(LEDGER_TEXT) // 2])
-    load = Load(LEDGER, lambda index: {"add_keywords": [f"tag:{index}"]}, count=128)
+    load = Load(LEDGER, lambda index: {"add_keywords": [f"tag:{index}"]}, count=256)
     with cap_memory(cluster.gateway["pid"]) as peak_bytes:
         statuses = send_load(cluster, "PATCH", LEDGER, load, cluster.api_key)
     check_behavior(peak_bytes[0] <= MAX_RESIDENT_BYTES, peak_bytes[0] // MIB)
