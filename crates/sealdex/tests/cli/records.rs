@@ -96,11 +96,24 @@ fn labels_follow_a_file_between_paths_that_have_documents() {
     }
     cluster.write_file("d/e", "another lease");
     cluster.write_file("d/h", "lease g");
-    cluster.run_command("add --sync --delete d").assert_success();
-    assert_eq!(cluster.search_ids("matter:a"), ["d/b"]);
-    assert_eq!(cluster.search_ids("matter:c"), ["d/d"]);
-    assert_eq!(cluster.search_ids("matter:e"), ["d/e", "d/f"]);
-    assert_eq!(cluster.search_ids("matter:g"), ["d/g"]);
+    // The new d/e may be unrelated, or the next version. Only it and d/f need a decision.
+    let commands = ["add d/f --moved-from d/e", "add d/e --keyword=matter:e"];
+    for _ in 0..2 {
+        let output = cluster.run_command("add --sync --delete d");
+        output.assert_failure(&[commands[0], commands[1], "2 files could not be added"]);
+        assert_eq!(cluster.search_ids("matter:a"), ["d/b"]);
+        assert_eq!(cluster.search_ids("matter:c"), ["d/d"]);
+        assert_eq!(cluster.search_ids("matter:e -another"), ["d/e"]);
+        assert_eq!(cluster.search_ids("matter:g"), ["d/g"]);
+        assert_eq!(cluster.search_ids("lease g"), ["d/g", "d/h"]);
+        assert!(cluster.search_ids("another").is_empty());
+    }
+    for (command, expected_ids) in commands.into_iter().zip([&["d/f"][..], &["d/e", "d/f"]]) {
+        cluster.run_command(command).assert_success();
+        cluster.run_command("add --sync --delete d").assert_success();
+        assert_eq!(cluster.search_ids("matter:e"), expected_ids);
+        assert_eq!(cluster.search_ids("another"), ["d/e"]);
+    }
 }
 
 #[test]
