@@ -266,11 +266,13 @@ async fn visibility_of_a_container_takes_the_same_searches_whatever_a_wall_hides
     }
     import_documents(&client, create_corpus(2000)).await;
     client.compact().await.unwrap();
-    let search_count = Arc::new(AtomicUsize::new(0));
-    let shared_count = search_count.clone();
+    let request_bytes = Arc::new(AtomicUsize::new(0));
+    let shared_bytes = request_bytes.clone();
     let interceptor: Interceptor = Arc::new(move |request| {
         if let Request::Evaluate(requests) = request {
-            shared_count.fetch_add(requests.len(), Ordering::Relaxed);
+            // Concurrent searches share a request if they join one batch, so only its size is stable.
+            let sizes = requests.iter().map(|request| request.body.len());
+            shared_bytes.fetch_add(sizes.sum(), Ordering::Relaxed);
         }
         Box::new(|_| {})
     });
@@ -283,13 +285,13 @@ async fn visibility_of_a_container_takes_the_same_searches_whatever_a_wall_hides
         let restriction = Restriction::new(&[], &[denied.into()]).unwrap();
         // The first call also searches for the denied keyword.
         for _ in 0..2 {
-            search_count.store(0, Ordering::Relaxed);
+            request_bytes.store(0, Ordering::Relaxed);
             assert_eq!(
                 client.is_document_visible(&document, &restriction).await.unwrap(),
                 is_visible
             );
         }
-        counts.push(search_count.load(Ordering::Relaxed));
+        counts.push(request_bytes.load(Ordering::Relaxed));
     }
     assert!(counts.iter().all(|&count| count > 0 && count == counts[0]), "{counts:?}");
 }
