@@ -412,6 +412,9 @@ impl<'a> PlanCheck<'a> {
             origin.and_then(|entry| entry.document.as_ref()).map(|old| &old.keywords);
         let carried =
             stored_labels.into_iter().flatten().filter(|label| choice.labels.contains(label));
+        // The printed command replaces the failed one, so it repeats that one's labels.
+        let given = self.options.keywords.iter().filter(|_| !self.options.sync);
+        let carried = BTreeSet::from_iter(carried.chain(given)).into_iter();
         let keywords =
             String::from_iter(carried.map(|label| format!(" --keyword={}", quote_word(label))));
         let format_command = |options: &str| match self.find_hidden_move(index) {

@@ -44,6 +44,7 @@ pub(super) const EVENTFUL_CHANGES: &[Change] = &[
     unmount_directory,
     edit_deleted_file,
     insert_file,
+    keep_renamed_version,
     edit_to_former_content,
     edit_behind_copy,
     rename_failed_file,
@@ -225,11 +226,11 @@ fn shift_files(day: &mut Day, is_mailbox: bool) -> Option<(String, File)> {
     Some((path, file))
 }
 
-/// A new mailbox may take the name of the first.
+/// A new file may take the name of the first, if that is a mailbox or has no label.
 fn renumber_files(day: &mut Day) -> Option<()> {
     let is_mailbox = day.generator.random();
     let (path, file) = shift_files(day, is_mailbox)?;
-    if is_mailbox && day.generator.random() {
+    if (is_mailbox || file.labels.is_empty()) && day.generator.random() {
         day.reuse_path(&path, &file);
     }
     Some(())
@@ -277,10 +278,22 @@ fn edit_behind_copy(day: &mut Day) -> Option<()> {
 fn keep_backup(day: &mut Day) -> Option<()> {
     let (path, file) = day.choose_stored_file(false)?;
     let backup_path = format!("{path}-backup{}", day.generate_number());
-    day.rename_file(&path, &backup_path);
-    let file = File { birth_time: day.generate_birth_time(), ..day.append_word(file) };
-    day.write_file(&path, file, &BTreeSet::new());
+    save_with_backup(day, &path, &backup_path, file);
     Some(())
+}
+
+/// Like [`keep_backup`], with a name that does not show which file the backup belongs to.
+fn keep_renamed_version(day: &mut Day) -> Option<()> {
+    let (path, file) = day.choose_stored_file(false)?;
+    let backup_path = day.generate_path(get_directory(&path));
+    save_with_backup(day, &path, &backup_path, file);
+    Some(())
+}
+
+fn save_with_backup(day: &mut Day, path: &str, backup_path: &str, file: File) {
+    day.rename_file(path, backup_path);
+    let file = File { birth_time: day.generate_birth_time(), ..day.append_word(file) };
+    day.write_file(path, file, &BTreeSet::new());
 }
 
 /// Also edits one of its files, if two others identify the directory.

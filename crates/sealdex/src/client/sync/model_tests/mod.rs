@@ -171,9 +171,13 @@ fn run_night(world: &mut World, is_ordinary: bool) -> Verdict {
             }
             if let Some((_, rest)) = reason.split_once(", and then `sealdex add ")
                 && let Some((arguments, _)) = rest.split_once('`')
-                && world.files[arguments.split(' ').next().unwrap()].stored.is_some()
+                && let Some((next_path, _)) = arguments.split_once(' ')
+                && world.files[next_path].stored.is_some()
+                && let Some(reason) =
+                    run_add(world, arguments, Faults::default())?.failures.remove(next_path)
+                && let Some((next_path, _)) = failures.get_key_value(next_path)
             {
-                run_add(world, arguments, Faults::default())?;
+                pending.push((next_path, reason, depth + 1));
             }
             // A skipped file stays without a document.
             if command.ends_with("--skip") {
