@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 
 use foldhash::HashSet;
+use itertools::Itertools;
 use sealdex_text::query::{DocumentText, ExtraSteps, Query, has_repeated_passage};
 use sealdex_text::term::{CUT_MARK, HAS_ONE_READING, can_match_prefix};
 
@@ -12,12 +13,20 @@ use crate::error::{Error, Result};
 
 /// After this many linear searches of a record's terms, a hash set is cheaper.
 const MAX_LINEAR_SEARCHES: usize = 8;
+/// After this many linear searches for a prefix, sorting a record's words is cheaper.
+const MAX_LINEAR_PREFIXES: usize = 16;
 
 impl Record {
     /// Returns the index terms that the token stream numbers, and that stream, unless it is empty.
     pub fn get_words_and_stream(&self) -> Option<(impl Iterator<Item = &[u8]>, &[u8])> {
         let details = self.get_details().filter(|details| !details.stream.is_empty())?;
         Some((self.get_header().iter_keywords().take(details.word_count as usize), details.stream))
+    }
+
+    /// Iterates over the distinct words of this upgraded record.
+    pub fn iter_words(&self) -> impl Iterator<Item = &[u8]> {
+        let word_count = self.get_details().map_or(0, |details| details.word_count as usize);
+        self.get_header().iter_keywords().take(word_count)
     }
 
     /// Like [`Self::is_covered_by`], but also true if this record lacks the terms of `active_analyzer`
@@ -95,7 +104,12 @@ impl Record {
             !matches!(self.get_kind(), BodyKind::File { .. })
                 || !words.contains(&CUT_MARK.as_bytes()) && !has_repeated_passage(text_stream)
         });
-        let mut search_count = 0;
+        let sorted_words = LazyCell::new(|| {
+            Vec::from_iter(
+                self.iter_words().filter(|word| can_match_prefix(word)).sorted_unstable(),
+            )
+        });
+        let (mut search_count, mut prefix_count) = (0, 0);
         let mut evaluate_leaf = |leaf: &Query| {
             if extra_steps.is_cancelled() || !admit_leaf(leaf) {
                 return None;
@@ -110,8 +124,13 @@ impl Record {
                         iter_terms().any(|stored| stored == term.as_bytes())
                     }
                 }),
+                Query::Prefix(prefix) if prefix_count >= MAX_LINEAR_PREFIXES => {
+                    let index = sorted_words.partition_point(|&word| word < prefix.as_bytes());
+                    sorted_words.get(index).is_some_and(|word| word.starts_with(prefix.as_bytes()))
+                }
                 // Comparing the first byte avoids most calls of `memcmp`.
                 Query::Prefix(prefix) => {
+                    prefix_count += 1;
                     iter_terms().take(details.word_count as usize).any(|word| {
                         word.first() == prefix.as_bytes().first()
                             && word.starts_with(prefix.as_bytes())

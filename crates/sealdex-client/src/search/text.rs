@@ -1,5 +1,6 @@
 //! Completes the search of prefixes and patterns, in rounds that no other search waits for.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,13 +8,16 @@ use foldhash::HashMap;
 use futures::future::{Either, try_join, try_join_all};
 use sealdex_scheme::search::{FetchedLists, RunSearch};
 use sealdex_scheme::segment::{StepLimit, TextSearch};
+use sealdex_text::query::Query;
+use sealdex_text::term::can_match_prefix;
 use sealdex_transport::{Lane, TransferWindow};
 
 use super::execute::{Executor, RunGroup};
 use super::plan::SearchPlan;
 use super::round::{Reply, Round};
 use super::scope::Scope;
-use super::text_plan::MAX_INTERACTIVE_BYTES;
+use super::text_plan::{MAX_INTERACTIVE_BYTES, RecordCheck};
+use crate::record::Record;
 use crate::snapshot::{CatalogView, run_on_large_runtime};
 use crate::{Error, Result};
 
@@ -190,16 +194,22 @@ async fn search_records(
     let run = &catalog.runs[run_index];
     let ordinals = search.claim_documents(step.locate_documents(run.get_table()));
     let no_lists = FetchedLists::default();
-    let create_search =
-        |plan| RunSearch { plan, index: &run.get_index().resident, fetched: &no_lists };
-    let survivors = create_search(&plan.formula).list_survivors();
-    let candidates = Vec::from_iter(plan.text.record_checks.iter().map(|check| {
-        let mut set = create_search(&check.candidates).list_matches(|_, _| {});
+    let whole =
+        RunSearch { plan: &plan.formula, index: &run.get_index().resident, fetched: &no_lists };
+    let survivors = whole.list_survivors();
+    let list_candidates = |check: &RecordCheck| {
+        let mut set = RunSearch { plan: &check.candidates, ..whole }.list_matches(|_, _| {});
         survivors.iter().for_each(|survivors| set.intersect_with(survivors));
         Vec::from_iter(set.iter_from(ordinals.start).take_while(|&ordinal| ordinal < ordinals.end))
-    }));
-    let records =
-        candidates.iter().flatten().map(|&ordinal| &run.get_resident_records()[ordinal as usize]);
+    };
+    let checks = &plan.text.record_checks;
+    let is_prefix = |check: &&RecordCheck| matches!(check.leaf, Query::Prefix(_));
+    // All prefixes have the same candidates.
+    let prefix_candidates = checks.iter().find(is_prefix).map_or_else(Vec::new, list_candidates);
+    let patterns = checks.iter().enumerate().filter(|(_, check)| !is_prefix(check));
+    let candidates = Vec::from_iter(patterns.map(|(index, check)| (index, list_candidates(check))));
+    let checked = candidates.iter().flat_map(|(_, ordinals)| ordinals).chain(&prefix_candidates);
+    let records = checked.map(|&ordinal| &run.get_resident_records()[ordinal as usize]);
     let record_bytes: usize = records.map(|record| record.0.len()).sum();
     let is_small = record_bytes <= MAX_FOREGROUND_RECORD_BYTES
         && matches!(search.step_limit, StepLimit::Deferred);
@@ -207,15 +217,12 @@ async fn search_records(
     let catalog = catalog.clone();
     let check_records = async move {
         let records = catalog.runs[run_index].get_resident_records();
-        for (query_index, ordinals) in candidates.into_iter().enumerate() {
+        search_prefixes(&plan.text.record_checks, records, prefix_candidates, &mut search).await;
+        for (query_index, ordinals) in candidates {
             let leaf = &plan.text.record_checks[query_index].leaf;
             let [mut matches, mut undecided] = [Vec::new(), Vec::new()];
             for ordinal in ordinals {
-                // An abandoned search stops here, and other searches get their turn.
-                match records[ordinal as usize].0.len() > MAX_FOREGROUND_RECORD_BYTES {
-                    true => tokio::task::yield_now().await,
-                    false => tokio::task::coop::consume_budget().await,
-                }
+                yield_before_record(&records[ordinal as usize]).await;
                 let outcome = search.step_limit.run_matcher(
                     |_| ordinal,
                     |extra_steps| records[ordinal as usize].evaluate_with_steps(leaf, extra_steps),
@@ -233,5 +240,54 @@ async fn search_records(
     match is_small {
         true => check_records.await,
         false => run_on_large_runtime(check_records).await,
+    }
+}
+
+/// Adds the matches of all prefixes among `checks` to `search`, in one pass over the `records` at `ordinals`.
+async fn search_prefixes(
+    checks: &[RecordCheck],
+    records: &[Record],
+    ordinals: Vec<u32>,
+    search: &mut TextSearch,
+) {
+    // The query index and the matches of each prefix.
+    let mut prefixes = HashMap::<&[u8], (usize, Vec<u32>)>::default();
+    let mut first_bytes = [false; 256];
+    for (query_index, check) in checks.iter().enumerate() {
+        if let Query::Prefix(prefix) = &check.leaf
+            && let Some(&first) = prefix.as_bytes().first()
+        {
+            first_bytes[usize::from(first)] = true;
+            prefixes.insert(prefix.as_bytes(), (query_index, Vec::new()));
+        }
+    }
+    let lengths = BTreeSet::from_iter(prefixes.keys().map(|prefix| prefix.len()));
+    for ordinal in ordinals {
+        yield_before_record(&records[ordinal as usize]).await;
+        let record = records[ordinal as usize].upgrade();
+        let may_match = |word: &&[u8]| {
+            word.first().is_some_and(|&first| first_bytes[usize::from(first)])
+                && can_match_prefix(word)
+        };
+        for word in record.iter_words().filter(may_match) {
+            for &length in lengths.range(..=word.len()) {
+                if let Some((_, matches)) = prefixes.get_mut(&word[..length])
+                    && matches.last() != Some(&ordinal)
+                {
+                    matches.push(ordinal);
+                }
+            }
+        }
+    }
+    prefixes
+        .into_values()
+        .for_each(|(query_index, matches)| search.add_matches(query_index, &matches));
+}
+
+/// An abandoned search stops here, and other searches get their turn.
+async fn yield_before_record(record: &Record) {
+    match record.0.len() > MAX_FOREGROUND_RECORD_BYTES {
+        true => tokio::task::yield_now().await,
+        false => tokio::task::coop::consume_budget().await,
     }
 }
