@@ -107,3 +107,35 @@ def test_negated_proximity_ignores_an_unmarked_passage(cluster):
     plan = cluster.request_json("POST", "/v1/delete-by-query", {"query": query, "dry_run": True})
     assert plan["ids"] == []
     check_behavior(not cluster.search_ids(query), "the copy of the passage matches")
+
+
+@pytest.mark.parametrize(
+    ("query", "deleted_ids", "excluded_ids"),
+    [
+        ("bo?", ["box"], ["boss"]),
+        ("b??", ["box"], ["boss"]),
+        ('"the bo?"', ["box"], ["boss"]),
+        ("bot~1", ["box"], ["boss"]),
+        ("the -bo?", ["lease"], []),
+    ],
+)
+def test_delete_by_query_never_reads_two_letters_as_one(cluster, query, deleted_ids, excluded_ids):
+    words = {"box", "boss", "lease"}
+    for word in words:
+        cluster.put_document(word, f"the {word}")
+    assert cluster.search_ids(query) == {*deleted_ids, *excluded_ids}
+    reply = cluster.request_json("POST", "/v1/delete-by-query", {"query": query, "dry_run": True})
+    assert (reply["ids"], reply["excluded_ids"]) == (deleted_ids, excluded_ids)
+    cluster.request_json("POST", "/v1/delete-by-query", {"query": query, "expected_count": 1})
+    assert cluster.search_ids("the") == words - set(deleted_ids)
+
+
+def test_many_prefixes_match_alike_in_the_tail_and_in_a_run_without_a_segment(cluster):
+    texts = ["Smithson smithy", "smyth", "sm00h", "smith-jones", "smit", "smooth", "asmith", "smh"]
+    for index, text in enumerate(texts):
+        cluster.put_document(str(index), f"a {text} zone")
+    for _ in range(2):
+        assert cluster.search_ids("sm??h*") == {"0", "1", "2", "3"}
+        assert cluster.search_ids("sm??h* smi* -smiths*") == {"3"}
+        assert cluster.search_ids('smit* -sm??h* "a smit"') == {"4"}
+        cluster.run_cli("compact")

@@ -55,7 +55,8 @@ def test_writer_behind_a_wall_cannot_undo_the_deletion_of_a_walled_file(
     cluster.run_cli("add", path.parent, "--sync")
     cluster.run_cli("delete", path)
     (key,) = list_keys_of_deleted_documents(cluster)
-    assert send_operation(cluster, walled_key, {"op": "remove", "key": key}) == 403
+    for entry in list_entries(cluster):
+        assert send_operation(cluster, walled_key, {"op": "remove", "key": entry["key"]}) == 403
     send_operation(
         cluster, walled_key, {"op": "record", "key": key, "state": {"status": "retired"}}
     )

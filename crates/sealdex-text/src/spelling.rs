@@ -31,8 +31,20 @@ pub(crate) static EDIT_ALPHABETS: LazyLock<[Vec<char>; 3]> = LazyLock::new(|| {
     })
 });
 
+/// What a wildcard or an edit may add to a folded word.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Foldings {
+    /// The folding of any letter. The index cannot tell `ß` from `ss`, so this adds two letters too.
+    All,
+    /// Only one character.
+    Single,
+}
+
 /// Returns what each letter or digit of the script of the folded `characters` folds to, such as `ss` for `ß`.
-fn list_foldings(characters: impl Iterator<Item = char> + Clone) -> Option<Vec<String>> {
+fn list_foldings(
+    characters: impl Iterator<Item = char> + Clone,
+    allowed: Foldings,
+) -> Option<Vec<String>> {
     static LONG_FOLDINGS: LazyLock<BTreeSet<String>> = LazyLock::new(|| {
         // As `th`, this letter would give many English words a second wildcard.
         let letters = ('ß'..='ž').filter(|&letter| letter != 'þ');
@@ -42,16 +54,21 @@ fn list_foldings(characters: impl Iterator<Item = char> + Clone) -> Option<Vec<S
             .collect()
     });
     let alphabet = find_alphabet(&*EDIT_ALPHABETS, characters)?;
-    let long_foldings = LONG_FOLDINGS.iter().filter(|_| alphabet.contains(&'a')).cloned();
+    let long_foldings = LONG_FOLDINGS
+        .iter()
+        .filter(|_| allowed == Foldings::All && alphabet.contains(&'a'))
+        .cloned();
     Some(alphabet.iter().map(char::to_string).chain(long_foldings).collect())
 }
 
 /// Returns the words that have one letter or digit of their script between each two of the folded `parts`.
-pub(crate) fn list_wildcard_spellings(parts: &[&str]) -> Option<Vec<Term>> {
+pub(crate) fn list_wildcard_spellings(parts: &[&str], allowed: Foldings) -> Option<Vec<Term>> {
     // A capital is the tag of a field.
     let letters = parts.iter().flat_map(|part| part.chars());
-    let foldings =
-        list_foldings(letters.filter(|&next| is_letter(next) && !next.is_ascii_uppercase()))?;
+    let foldings = list_foldings(
+        letters.filter(|&next| is_letter(next) && !next.is_ascii_uppercase()),
+        allowed,
+    )?;
     let (first, others) = parts.split_first()?;
     let spellings = others.iter().fold(vec![Term::from(*first)], |starts, part| {
         let extend = |start| foldings.iter().map(move |next| format!("{start}{next}{part}").into());
@@ -74,11 +91,15 @@ pub fn count_leading_wildcard_spellings<'a>(words: impl Iterator<Item = &'a str>
     let is_followed = |spellings: &Vec<Term>| {
         words.clone().take(spellings.len()).eq(spellings.iter().map(Term::as_str))
     };
-    let Some(single) = list_wildcard_spellings(&[start, end]).filter(is_followed) else { return 1 };
+    let Some(single) = list_wildcard_spellings(&[start, end], Foldings::All).filter(is_followed)
+    else {
+        return 1;
+    };
     let next = words.clone().nth(single.len()).unwrap_or_default();
     let earlier = start.bytes().zip(next.bytes()).position(|(left, right)| left != right);
     let double = earlier.filter(|&offset| start.as_bytes()[offset] == b'0').and_then(|offset| {
-        list_wildcard_spellings(&[&start[..offset], &start[offset + 1..], end]).filter(is_followed)
+        list_wildcard_spellings(&[&start[..offset], &start[offset + 1..], end], Foldings::All)
+            .filter(is_followed)
     });
     double.unwrap_or(single).len()
 }
@@ -96,8 +117,13 @@ pub(crate) fn find_alphabet(
 /// substitution or swap of adjacent characters. Returns `None` if `word` is empty, is too long or has
 /// characters of no single alphabet.
 pub fn list_close_spellings(word: &str) -> Option<Vec<Term>> {
+    list_edited_spellings(word, Foldings::All)
+}
+
+/// Like [`list_close_spellings`], with the `allowed` foldings.
+pub(crate) fn list_edited_spellings(word: &str, allowed: Foldings) -> Option<Vec<Term>> {
     let characters = Vec::from_iter(word.chars().take(MAX_WORD_CHARACTERS + 1));
-    let foldings = list_foldings(characters.iter().copied())
+    let foldings = list_foldings(characters.iter().copied(), allowed)
         .filter(|_| (1..=MAX_WORD_CHARACTERS).contains(&characters.len()))?;
     let alphabet = Vec::from_iter(foldings.iter().map(|folding| Vec::from_iter(folding.chars())));
     let mut spellings = IndexSet::<_, foldhash::fast::RandomState>::from_iter([Term::from(word)]);
@@ -137,7 +163,8 @@ mod tests {
     #[test]
     fn spellings_of_wildcards_are_recognized_as_one_word() {
         for word in ["sm?th", "sm??h", "?а?", "20?0?", "?"] {
-            let spellings = list_wildcard_spellings(&Vec::from_iter(word.split('?'))).unwrap();
+            let spellings =
+                list_wildcard_spellings(&Vec::from_iter(word.split('?')), Foldings::All).unwrap();
             let words = spellings.iter().map(Term::as_str).chain(["lease"]);
             assert_eq!(count_leading_wildcard_spellings(words), spellings.len(), "{word}");
         }

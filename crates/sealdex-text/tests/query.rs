@@ -31,6 +31,16 @@ fn plain_keywords_are_one_term_each() {
 }
 
 #[test]
+fn range_of_recent_months_adds_only_their_compact_days() {
+    let days = [(9, 30), (10, 31)].into_iter().flat_map(|(month, day_count)| {
+        (1..=day_count).map(move |day| Query::from_term(format!("month:2020{month:02}{day:02}")))
+    });
+    let months =
+        build_terms(["month:2020-09", "month:2020-10", "Rmonth:2020-09", "Rmonth:2020-10"]);
+    assert_eq!(parse_query("month:2020-09..10"), Ok(Query::any(months.into_iter().chain(days))));
+}
+
+#[test]
 fn equivalent_spellings_give_one_tree() {
     for spellings in [
         &["a b", "a AND b", "a && b", "(a) AND(b)", "a & b", "§ a b", "\u{feff}a\r\n\tb"][..],

@@ -2,7 +2,8 @@
 
 use sealdex_text::Analyzer;
 use sealdex_text::query::{
-    DocumentText, Grammar, Query, QueryHint, list_hints, parse_query, parse_stored_query,
+    DocumentText, Grammar, Query, QueryHint, list_hints, parse_hold_coverage, parse_query,
+    parse_stored_query,
 };
 use sealdex_text::term::{Field, HAS_TEXT};
 
@@ -22,6 +23,14 @@ fn matches_text(query: &Query, field: Field, text: &str) -> bool {
 }
 
 fn assert_matches(field: Field, cases: &[(&str, &str, &str)]) {
+    for (text, ..) in cases {
+        let [stored] = &parse_stored_query(text, Grammar::V5).unwrap()[..] else {
+            panic!("{text}")
+        };
+        // Only the frozen meaning of a wildcard differs, because it has fewer letters.
+        assert!(text.contains('?') || *stored == parse_query(text).unwrap(), "{text}");
+    }
+    assert_parsed_matches(field, cases, |text| parse_hold_coverage(text, Grammar::V5).unwrap());
     assert_parsed_matches(field, cases, |text| {
         Query::any(parse_stored_query(text, Grammar::V5).unwrap())
     });
@@ -98,6 +107,7 @@ fn wildcards_and_edits_stand_for_every_letter_of_their_alphabet() {
         Field::Text,
         &[
             ("stra?e", "Straße|strafe", "strae"),
+            ("bo?", "box|boß|boss|boæ|boœ|boĳ", "bo|book|both|boþ|boue|bosss"),
             ("?алаган", "Ґалаган|Галаган", "алаган"),
             ("?аза?", "Қазақ", "аза"),
             ("?liyev", "Əliyev", "liyev"),

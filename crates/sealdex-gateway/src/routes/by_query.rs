@@ -15,7 +15,9 @@ use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::request::read_json;
 use crate::response::respond_with_json;
-use crate::search::matches::{check_one_meaning, find_matches, prepare_search};
+use crate::search::matches::{
+    check_one_meaning, find_matches, prepare_search, require_single_letters,
+};
 
 /// Add labels to every match of a query, and remove others
 #[utoipa::path(post, path = "/v1/update-by-query", request_body = UpdateByQueryBody,
@@ -110,12 +112,15 @@ async fn select_documents(
     selection @ (query_text, _): (&str, bool),
     is_deletion: bool,
 ) -> Result<(Query, DryRunResponse), ApiError> {
-    let (query, mut ids) = find_matches(context, selection, |id| 64 + 2 * id.len()).await?;
+    let (mut query, mut ids) = find_matches(context, selection, |id| 64 + 2 * id.len()).await?;
     let mut excluded_ids = Vec::new();
     if is_deletion {
         check_one_meaning(context, query_text, &query).await?;
+        excluded_ids = require_single_letters(context, query_text, &mut query).await?;
         let restriction = context.caller.restriction.clone();
-        excluded_ids = context.state.client.list_partial_matches(&query, restriction).await?;
+        excluded_ids.extend(context.state.client.list_partial_matches(&query, restriction).await?);
+        excluded_ids.sort_unstable();
+        excluded_ids.dedup();
     }
     ids.retain(|id| excluded_ids.binary_search(id).is_err());
     Ok((query, DryRunResponse { count: ids.len() as u64, ids, excluded_ids }))

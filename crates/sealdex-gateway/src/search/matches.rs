@@ -2,7 +2,7 @@
 
 use sealdex_api::SearchBody;
 use sealdex_client::{SearchRequest, build_relative_query};
-use sealdex_text::query::{Query, parse_label_meaning};
+use sealdex_text::query::{Query, parse_label_meaning, parse_single_letter_meaning};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -57,6 +57,29 @@ pub(crate) async fn check_one_meaning(
              the field a label and delete by that"
         ))),
     }
+}
+
+/// Restricts `query`, which is the parsed `query_text`, to the documents that also match if each `?`
+/// and each edit adds one letter. Returns the IDs of the other matches that the caller may read.
+pub(crate) async fn require_single_letters(
+    context: &mut RequestContext,
+    query_text: &str,
+    query: &mut Query,
+) -> Result<Vec<String>, ApiError> {
+    let text = query_text.to_owned();
+    let parse = move || parse_single_letter_meaning(&text);
+    let single = context.get_user_share().run_blocking(parse).await?;
+    let single = single.map_err(ApiError::invalid_input)?;
+    if single == *query {
+        return Ok(Vec::new());
+    }
+    let search = SearchRequest {
+        query: Some(Query::all([query.clone(), !single.clone()])),
+        restriction: context.caller.restriction.clone(),
+        ..SearchRequest::default()
+    };
+    *query = Query::all([query.clone(), single]);
+    Ok(context.state.client.search(search).await?.collect_ids().await?)
 }
 
 /// Returns the admitted search for the matches of `query_text` that the caller may read.

@@ -13,7 +13,9 @@ use super::pattern::Pattern;
 use super::tree::Query;
 use crate::fold::{fold_words, is_letter, is_letter_or_digit, is_mark};
 use crate::limits::MAX_QUERY_WORDS;
-use crate::spelling::{ALPHABETS, EDIT_ALPHABETS, find_alphabet, list_wildcard_spellings};
+use crate::spelling::{
+    ALPHABETS, EDIT_ALPHABETS, Foldings, find_alphabet, list_wildcard_spellings,
+};
 use crate::term::{Term, can_be_word, is_internal, is_label_only};
 
 /// Takes the place of `?` while the operand is lowered. It is a letter that folding keeps.
@@ -43,7 +45,12 @@ pub(super) fn add_character_wildcards(source: &str, lowered: Lowered) -> Lowered
 
 /// Expands the wildcards of `source` into at most `word_limit` words, or fails. In quotes, `?` also
 /// remains punctuation, and is only that at the end of a word that cannot be expanded.
-pub(super) fn add_checked_wildcards(source: &str, lowered: Lowered, word_limit: usize) -> Lowered {
+pub(super) fn add_checked_wildcards(
+    source: &str,
+    lowered: Lowered,
+    word_limit: usize,
+    foldings: Foldings,
+) -> Lowered {
     let text = match lowered {
         _ if !source.contains('?') => return lowered,
         Err(SyntaxProblem::UnsupportedWildcard) => None,
@@ -64,7 +71,7 @@ pub(super) fn add_checked_wildcards(source: &str, lowered: Lowered, word_limit: 
             let parts = Vec::from_iter(term.split(PLACEHOLDER));
             let parts = Some(parts).filter(|parts| parts.len() <= MAX_WILDCARDS_PER_WORD + 1);
             parts
-                .and_then(|parts| list_wildcard_spellings(&parts))
+                .and_then(|parts| list_wildcard_spellings(&parts, foldings))
                 .ok_or(SyntaxProblem::UnsupportedWildcard)
         };
         let mut spellings = list_spellings(term)?;

@@ -10,6 +10,7 @@ use super::operand::lower_operand;
 use super::stemming::Stemming;
 use super::typed_label::quote_range_name;
 use crate::limits::MAX_QUERY_WORDS;
+use crate::spelling::Foldings;
 
 /// The word limit of [`Dialect::Coverage`]. A stored query cannot be refused, and was accepted
 /// without counting the spellings of some wildcards.
@@ -24,6 +25,8 @@ pub(super) enum Dialect {
     Search(Grammar, Stemming),
     /// [`Self::Search`] without the forms that a new hold or rule may not have.
     Storable,
+    /// [`Self::Search`] with [`Foldings::Single`].
+    SingleLetters,
     /// [`Self::Search`] for a stored query. An operand that a search refuses has its frozen meaning.
     Coverage(Grammar),
 }
@@ -36,12 +39,16 @@ impl Dialect {
     pub fn get_grammar(self) -> Grammar {
         match self {
             Self::Frozen(grammar) | Self::Search(grammar, _) | Self::Coverage(grammar) => grammar,
-            Self::Storable => Grammar::default(),
+            Self::Storable | Self::SingleLetters => Grammar::default(),
         }
     }
 
     pub fn get_word_limit(self) -> usize {
         if let Self::Coverage(_) = self { MAX_COVERAGE_WORDS } else { MAX_QUERY_WORDS }
+    }
+
+    fn get_foldings(self) -> Foldings {
+        if let Self::SingleLetters = self { Foldings::Single } else { Foldings::All }
     }
 
     /// Whether `a NOT w/5 b` is valid.
@@ -57,6 +64,7 @@ impl Dialect {
                 extensions.fold(lower_operand(source, syntax), |last, extend| extend(source, last))
             }
             Self::Search(_, stemming) => self.lower_search_form(source, stemming),
+            Self::SingleLetters => self.lower_search_form(source, Stemming::default()),
             Self::Storable => self.lower_storable_form(&quote_range_name(source)),
             Self::Coverage(grammar) => self
                 .lower_search_form(source, Stemming::default())
@@ -69,7 +77,7 @@ impl Dialect {
         let lowered = add_existence(source, self.lower_storable_form(source));
         let lowered =
             stemming.add_word_forms(source, lowered, |rest| self.lower_storable_form(rest));
-        add_edit_distance(source, lowered)
+        add_edit_distance(source, lowered, self.get_foldings())
     }
 
     fn lower_storable_form(self, source: &str) -> Lowered {
@@ -78,6 +86,6 @@ impl Dialect {
         if self.get_grammar().has_mail_fields() {
             lowered = add_mail_fields(source, lowered);
         }
-        add_checked_wildcards(source, lowered, self.get_word_limit())
+        add_checked_wildcards(source, lowered, self.get_word_limit(), self.get_foldings())
     }
 }

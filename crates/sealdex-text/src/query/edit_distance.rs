@@ -10,11 +10,11 @@ use super::pattern::Pattern;
 use super::tree::Query;
 use crate::fold::fold_words;
 use crate::label::QUOTES;
-use crate::spelling::list_close_spellings;
+use crate::spelling::{Foldings, list_edited_spellings};
 use crate::term::Field;
 
-/// An [`Extension`](super::extensions::Extension).
-pub(super) fn add_edit_distance(source: &str, lowered: Lowered) -> Lowered {
+/// Lowers `source` if it has an edit distance, and otherwise returns `lowered`.
+pub(super) fn add_edit_distance(source: &str, lowered: Lowered, foldings: Foldings) -> Lowered {
     let source = trim_final_punctuation(source.strip_prefix('+').unwrap_or(source));
     let Some((typed, distance)) = source.rsplit_once('~') else { return lowered };
     if lowered.is_ok() || !distance.starts_with(|next: char| next.is_ascii_digit()) {
@@ -34,7 +34,7 @@ pub(super) fn add_edit_distance(source: &str, lowered: Lowered) -> Lowered {
     if typed.is_empty() || typed.ends_with(QUOTES) {
         return lowered;
     }
-    let spellings = list_close_spellings(&fold_words(word)).filter(|_| distance == "1");
+    let spellings = list_edited_spellings(&fold_words(word), foldings).filter(|_| distance == "1");
     let spellings = spellings.ok_or(SyntaxProblem::UnsupportedEditDistance)?;
     let terms = Vec::from_iter(spellings.iter().map(|spelling| field.build_term(spelling)));
     // Like the word by itself, the operand matches the label that it spells.

@@ -59,7 +59,7 @@ pub use hints::{QueryHint, list_hints};
 pub use migration::parse_stored_query;
 pub use parser::{
     check_foreign_operators, check_storable_forms, list_required_operands, parse_label_meaning,
-    parse_query, parse_stemmed_query,
+    parse_query, parse_single_letter_meaning, parse_stemmed_query,
 };
 pub use pattern::Pattern;
 pub use proximity::{PART_DISTANCE, Span};

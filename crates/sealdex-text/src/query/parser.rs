@@ -77,6 +77,11 @@ pub fn parse_label_meaning(query: &str) -> Option<Query> {
     parse_in_dialect(query, Dialect::Search(Grammar::V4, Stemming::default())).ok()
 }
 
+/// Returns the meaning of `query` in which `?` and `~1` never add two letters, such as the `ss` of `ß`.
+pub fn parse_single_letter_meaning(query: &str) -> Result<Query, QueryError> {
+    parse_in_dialect(query, Dialect::SingleLetters)
+}
+
 /// Parses `query` with the syntax of [`Grammar::V4`].
 pub(super) fn parse_in_dialect(query: &str, dialect: Dialect) -> Result<Query, QueryError> {
     parse_conjunction(query, Syntax::Current, dialect)

@@ -18,7 +18,7 @@ pub(super) fn print_dry_run(mut reply: DryRunResponse, verb: &str) -> Result<()>
     write_output(String::from_iter(reply.ids.iter().map(|id| escape_text(id) + "\n")))?;
     for id in &reply.excluded_ids {
         eprintln!(
-            "kept: {}: a member, or unread or misread content, may not match",
+            "kept: {}: a spelling, a member, or unread or misread content, may not match",
             escape_text(id)
         );
     }

@@ -11,7 +11,7 @@ Found by model testers.
 | `balance:-10..100` missed `balance:+7` and `balance:−8`, which also sorted as text | The signs counted as prefixes | They are signs |
 | A match of `NOT w/5` had no mark | A word of the next part counted as its neighbor | Each part is matched alone |
 
-**Costs.** The index cannot tell `ß` from `ss`, so `bo?` also finds `boss`. A word has a few more forms, and a short range of days has one more term for each day.
+**Costs.** The index cannot tell `ß` from `ss`, so `bo?` also finds `boss`, [which a deletion keeps](delete-reads-two-letters-as-one.md). A word has a few more forms, and a short range of days has one more term for each day.
 
 **Limits.** A short range, such as `balance:0..10`, still lists no label with `+`, which would add a term for every number of every range.
 
