@@ -58,13 +58,22 @@ pub(super) struct BuildTarget {
     pub task_weight: u64,
     /// Released when only the uploads of the segments remain.
     pub build_memory: Option<Arc<MemoryReservation>>,
-    /// Whether a later merge builds the segment, unless the records are too heavy for one.
-    pub defers_segment: bool,
+    /// Ignored if the records are too heavy for one run.
+    pub segment: SegmentMode,
+}
+
+/// Whether the publication of a run waits for its segment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SegmentMode {
+    Awaited,
+    /// The segment is omitted if it fails, or once the tail is almost full.
+    AwaitedUnlessLate,
+    Omitted,
 }
 
 impl BuildTarget {
     pub fn new(depth: u8, task_weight: u64) -> Self {
-        Self { depth, task_weight, build_memory: None, defers_segment: false }
+        Self { depth, task_weight, build_memory: None, segment: SegmentMode::Awaited }
     }
 }
 
@@ -141,7 +150,7 @@ impl Indexer {
         &self,
         session: SessionId,
         (mut records, updated): (Vec<HashedRecord>, &UpdatedDates),
-        BuildTarget { depth, task_weight, build_memory, defers_segment }: BuildTarget,
+        BuildTarget { depth, task_weight, build_memory, segment }: BuildTarget,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
         let max_weight = self.workers.get_max_build_weight();
@@ -160,14 +169,17 @@ impl Indexer {
         // What is too heavy for one build would not fit as indexes in memory either.
         let is_split =
             task_weight > max_weight || shards.iter().any(|weighed| weighed.shard.depth > depth);
-        let needs_segments =
-            is_split || (!defers_segment && self.needs_segments(size, depth).await?);
+        let mode = match is_split {
+            true => SegmentMode::Awaited,
+            false if self.needs_segments(size, depth).await? => segment,
+            false => SegmentMode::Omitted,
+        };
         let mut runs = Vec::from_iter(shards.into_iter().zip(runs));
         // In shard order, concurrent imports would all upload to the same servers at once.
         runs.shuffle(&mut rand::rng());
         let builds = runs.into_iter().map(move |(shard, run)| {
             let build_memory = build_memory.clone();
-            self.build_run(session, shard, (run, updated), purged, needs_segments, build_memory)
+            self.build_run(session, shard, (run, updated), purged, mode, build_memory)
         });
         // Unordered, so that one slow replica group does not hold up the builds behind it.
         futures::stream::iter(Vec::from_iter(builds))
@@ -206,7 +218,7 @@ impl Indexer {
         WeighedShard { shard, pair_count, weighted_pair_count }: WeighedShard,
         (records, updated): (Vec<HashedRecord>, &UpdatedDates),
         purged: PurgePoint,
-        needs_segment: bool,
+        mode: SegmentMode,
         build_memory: Option<Arc<MemoryReservation>>,
     ) -> Result<BuiltRun> {
         self.cluster.check_record_versions(records.iter().map(|hashed| &hashed.record))?;
@@ -239,7 +251,7 @@ impl Indexer {
             Ok((data, writer.append_bytes(&content_table).await?, writer.finish_uploads().await?))
         };
         let build_segment = async move {
-            if !needs_segment {
+            if mode == SegmentMode::Omitted {
                 return Ok(None);
             }
             let (run, segment) = ((id, key_epoch), (SegmentId::generate(), shard));
@@ -255,6 +267,18 @@ impl Indexer {
                 Some(built) => self.upload_segment(session, shard, built, SEGMENT_REPLICAS).await,
                 None => Ok(SegmentLayout::ABSENT),
             }
+        };
+        let write_segment = async move {
+            if mode != SegmentMode::AwaitedUnlessLate {
+                return write_segment.await;
+            }
+            let result = tokio::select! {
+                biased;
+                () = self.wait_for_almost_full_tail() => Ok(SegmentLayout::ABSENT),
+                result = write_segment => result,
+            };
+            let result = result.inspect_err(|error| tracing::warn!(%error, "deferred a segment"));
+            Ok(result.unwrap_or(SegmentLayout::ABSENT))
         };
         let ((data, content_table, uploads), segment) =
             tokio::try_join!(write_data, write_segment)?;

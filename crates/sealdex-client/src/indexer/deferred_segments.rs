@@ -1,7 +1,7 @@
 //! Builds the segments that large seals have left out.
 //!
 //! A segment takes several times as long as its records, and waits for the servers of one group. So a
-//! large seal publishes only a run of records at the root, which every client indexes in memory as it
+//! large seal may publish only a run of records at the root, which every client indexes in memory as it
 //! did the tail. Small merges then give these runs segments, several at a time and apart from the
 //! root's other merges. If they fall so far behind that memory runs out, seals build segments again,
 //! which slows the writers down.

@@ -1,22 +1,23 @@
 //! Seals the tail. Updates are refused once it is full, so a seal depends on no single process.
 //!
-//! - A large seal writes only objects, which need no particular server, and
-//!   [defers its segment](super::deferred_segments).
+//! - A large seal needs only objects, which need no particular server, and can
+//!   [defer its segment](super::deferred_segments).
 //! - It shares neither threads nor a queue with merges.
 //! - If it is [overdue](super::seal_schedule), another client seals the same updates beside it.
 
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Rejection, Task};
+use sealdex_protocol::limits::MAX_TAIL_BYTES;
 use sealdex_protocol::version::Version;
 use sealdex_replica::Maintenance;
 use sealdex_transport::Lane;
 use tokio::time::sleep;
 
 use super::Indexer;
-use super::build::{BuildTarget, count_weighted_pairs};
+use super::build::{BuildTarget, SegmentMode, count_weighted_pairs};
 use super::policy::get_weight;
 use super::publish::PendingPublication;
-use super::seal_schedule::SEAL_BYTES;
+use super::seal_schedule::{LATE_SEGMENT_TAIL_BYTES, SEAL_BYTES, prefers_segments};
 use crate::Result;
 use crate::cluster::{POLL_INTERVAL, SessionGuard, retry_operation, run_blocking};
 use crate::jobs::record_sealed_writes;
@@ -32,6 +33,26 @@ impl Indexer {
     /// Returns the size of the tail at which a seal is due.
     pub(super) fn get_seal_bytes(&self) -> u64 {
         SEAL_BYTES.min((self.cluster.memory.get_total_bytes() / BUDGET_BYTES_PER_SEAL_BYTE) as u64)
+    }
+
+    /// At a steady rate, the tail has twice the `byte_count` of a seal at its publication. So a seal of
+    /// half the limit has no time for a segment.
+    fn select_segment_mode(&self, byte_count: u64) -> SegmentMode {
+        let tries_segment = self.cluster.read_state(|state| {
+            let is_hedge = state.iter_seals().count() > 1;
+            prefers_segments(state) && !is_hedge && byte_count < MAX_TAIL_BYTES / 2
+        });
+        match (self.can_defer_segment(byte_count), tries_segment) {
+            (false, _) => SegmentMode::Awaited,
+            (true, true) => SegmentMode::AwaitedUnlessLate,
+            (true, false) => SegmentMode::Omitted,
+        }
+    }
+
+    pub(super) async fn wait_for_almost_full_tail(&self) {
+        while self.cluster.read_state(|state| state.tail_bytes < LATE_SEGMENT_TAIL_BYTES) {
+            sleep(POLL_INTERVAL / 2).await;
+        }
     }
 
     pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {
@@ -106,8 +127,8 @@ impl Indexer {
                 state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
             )
         });
-        let defers_segment =
-            self.can_defer_segment(entries.iter().map(|entry| entry.record_bytes).sum());
+        let segment =
+            self.select_segment_mode(entries.iter().map(|entry| entry.record_bytes).sum());
         let mut known = self.snapshots.lock_cached_snapshot().await.tail.copy_updates(session.id.0);
         let mut updates = load_updates(
             &self.cluster,
@@ -131,9 +152,9 @@ impl Indexer {
                 .into_iter()
                 .filter_map(|(hash, (_, record))| Some(HashedRecord { hash, record: record? }));
             let records = Vec::from_iter(puts);
-            let target = defers_segment.then(|| {
+            let target = (segment != SegmentMode::Awaited).then(|| {
                 let weight = get_weight(records.len() as u64, count_weighted_pairs(&records));
-                BuildTarget { defers_segment, ..BuildTarget::new(0, weight) }
+                BuildTarget { segment, ..BuildTarget::new(0, weight) }
             });
             (hashes, records, target, UpdatedDates::new(&updates), list_rows(&updates))
         })

@@ -8,11 +8,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::limits::MAX_TAIL_BYTES;
 use sealdex_protocol::state::ClusterState;
 use tokio::time::{Instant, sleep};
 
 /// The tail is sealed at this size, which is about 2,000 texts or 20,000 documents of labels.
 pub(super) const SEAL_BYTES: u64 = 16 << 20;
+/// Replaces it where [`prefers_segments`]: texts of this size have the pairs for a segment.
+const SEGMENT_SEAL_BYTES: u64 = 28 << 20;
+/// Two gateways' indexes of a text in memory cost about as much as its part of a segment.
+const MIN_SEGMENT_GATEWAYS: usize = 4;
+/// A seal stops waiting for its segment when the tail has this size.
+pub(super) const LATE_SEGMENT_TAIL_BYTES: u64 = MAX_TAIL_BYTES - SEAL_BYTES / 2;
+/// A seal that may be waiting for its segment is hedged only a further seal's bytes later, or at this age.
+const LATE_SEAL_AGE: Duration = Duration::from_secs(6);
 /// The tail is sealed when its oldest update has this age.
 const SEAL_AGE: Duration = Duration::from_secs(10);
 /// A seal is overdue after this multiple of the median duration of recent ones.
@@ -22,6 +31,13 @@ const MAX_DURATION_SAMPLES: usize = 5;
 /// A client whose last seal was hedged claims tasks this much later than the others.
 const CLAIM_DELAY: Duration = Duration::from_millis(500);
 const CLAIM_DELAY_PERIOD: Duration = Duration::from_secs(120);
+
+/// Whether so many gateways would index a run in memory that a large seal should try to build its
+/// segment, although that leaves less of the tail for a hedge.
+pub(super) fn prefers_segments(state: &ClusterState) -> bool {
+    let gateways = state.membership.gateways.iter().filter(|gateway| !gateway.is_revoked);
+    gateways.count() >= MIN_SEGMENT_GATEWAYS
+}
 
 pub(super) struct SealSchedule {
     seal_bytes: u64,
@@ -62,14 +78,19 @@ impl SealSchedule {
         is_forced: bool,
     ) -> Option<Task> {
         self.record_state(state, now);
+        let tries_segment = self.seal_bytes == SEAL_BYTES && prefers_segments(state);
+        let due_bytes = if tries_segment { SEGMENT_SEAL_BYTES } else { self.seal_bytes };
         let Some(latest) = state.iter_seals().last() else {
             let is_due = is_forced
-                || state.tail_bytes >= self.seal_bytes
+                || state.tail_bytes >= due_bytes
                 || self.get_unsealed_time(now) >= self.max_age;
             return (is_due && !state.tail.is_empty()).then_some(Task::Seal);
         };
+        let may_await_segment = tries_segment
+            && state.tail_bytes < LATE_SEGMENT_TAIL_BYTES + SEAL_BYTES
+            && self.attempts.first().is_some_and(|first| now - first.start_time < LATE_SEAL_AGE);
         // A hedge repeats work, which pays only if the tail is filling.
-        (state.tail_bytes >= 2 * self.seal_bytes && self.is_overdue(now))
+        (state.tail_bytes >= 2 * self.seal_bytes && !may_await_segment && self.is_overdue(now))
             .then_some(Task::HedgeSeal(latest))
     }
 

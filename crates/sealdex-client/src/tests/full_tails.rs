@@ -19,7 +19,7 @@ fn create_update(client: &Client, record_bytes: u64) -> Update {
     Update { records, record_bytes, uploads: Vec::new(), read_index: None }
 }
 
-async fn fill_tail(client: &Client, record_bytes: u64) {
+pub(super) async fn fill_tail(client: &Client, record_bytes: u64) {
     let command = Command::Update(create_update(client, record_bytes));
     client.0.cluster.propose_command(command).await.unwrap().unwrap();
 }

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::limits::MAX_TAIL_BYTES;
 use sealdex_protocol::message::{Request, ServerError};
 use sealdex_protocol::storage_message::StorageRequest;
+use sealdex_replica::Maintenance;
 use sealdex_testkit::Interceptor;
 
 use super::*;
@@ -81,4 +84,24 @@ async fn large_seals_need_no_segment_until_their_runs_fill_the_memory() {
     let _indexer = connect_with_budget(&servers, 2048, true).await;
     wait_until(async || !list_segment_flags(&client).await.contains(&false)).await;
     assert_eq!(search_ids(&client, "all").await.len(), 48);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seal_among_many_gateways_builds_its_segment_unless_the_tail_is_almost_full() {
+    let servers = InProcessCluster::start(1).await;
+    let client = connect_with_budget(&servers, 2048, false).await;
+    let (cluster, indexer) = (&client.0.cluster, &client.0.indexer);
+    for number in 1..=4 {
+        let (key, url) = (KeyFingerprint([number; 16]), format!("http://gateway-{number}.invalid"));
+        cluster.propose_command(Maintenance::RegisterGateway { key, url }).await.unwrap().unwrap();
+    }
+    for (prefix, later_bytes) in [("a", 1), ("b", MAX_TAIL_BYTES)] {
+        put_large_documents(&client, prefix, 16).await;
+        let session = indexer.claim_seal(Task::Seal).await.unwrap().unwrap();
+        full_tails::fill_tail(&client, later_bytes).await;
+        let pending = indexer.build_seal(session).await.unwrap();
+        assert!(indexer.publish_if_claimed(Some(pending)).await.unwrap());
+    }
+    assert_eq!(list_segment_flags(&client).await, [true, false]);
+    assert_eq!(search_ids(&client, "all").await.len(), 32);
 }
