@@ -19,6 +19,11 @@ The root's ordinary merge could not build those segments, because it takes all r
 enough to use neither the memory nor the threads of large merges. Their records may take half of what the tail leaves of an eighth of the memory budget: 830 MB of 14 GB, and no seal fits below 1 GiB. Beyond that a seal
 builds its segment as before, and writers get 429, because merges really do not keep up.
 
+**That was too costly with many gateways.** With six million texts, 8 divided gateways, 6,000 searches and 2,000 updates a second, alternating three times, gateways took 3.5 to 4.2 ms of CPU a search
+against 3.1 to 3.5 for `c8abd800`. That is about three cores in all, because each gateway indexes each sealed text. At 22,000 searches a second, two of three runs refused 3%, and `c8abd800` none.
+So from four gateways on, a seal starts at 28 MiB, which has the pairs for a segment, and builds it. It publishes without it if that fails or the tail reaches 88 MiB, and a hedge or a seal of 48 MiB builds none.
+Such a seal is hedged only at 104 MiB or after 6 s, so beside a slow gateway updates depend on the tail's reserve. The simulation and the tables below have the schedule of up to three gateways.
+
 An upload of a segment ends 1 s plus half its duration after the second replica. One replica would let a single crash fail searches. The slow server then gets no upload for 30 s, because as the first
 recipient of a third of the chunks it delays the others by up to 7.5 s.
 
@@ -42,7 +47,7 @@ the small seal after a large one look overdue, so half of a seal's cost is now t
 
 ## Measurements
 
-`experiments/slow-process/measure_updates.py`: 7 servers, 3 gateways, 20,000 texts, batches of 10 in an open loop. The 32 cores were shared with builds, at a load of 50 to 190, so only the counts and
+`experiments/slow-process/measure_slow_process.py`: 7 servers, 3 gateways, 20,000 texts, batches of 10 in an open loop. The 32 cores were shared with builds, at a load of 50 to 190, so only the counts and
 large differences mean anything. No search had a wrong count. The changes were not measured one by one.
 
 At 1,000 texts a second for 40 s, single runs with the first version of the schedule. Each cell has the refused batches of 4,001, and the longest seal that finished.
@@ -73,8 +78,8 @@ The rest of an update's path needed no change. An object is durable without its 
 
 ## Costs
 
-- Under a load at which seals used to build segments, every gateway now reads and indexes each sealed record once more. That CPU time was not measured.
-- The start of a seal rejects the conditional updates in flight. At 2,000 texts a second that now happens every second, and not every four. An update whose repeated round takes longer fails after
+- Every gateway reads and indexes each record of a seal without a segment once more.
+- The start of a seal rejects the conditional updates in flight. At 2,000 texts a second, seals without segments start every second, and not every four. An update whose repeated round takes longer fails after
   60 s. The 74 failures above were of that kind: a stalled gateway makes its updates conditional.
 - A hedge repeats one seal's work. A segment can have two replicas until repair has made the third.
 - A slow gateway can still hold a merge for long. Its runs then stay unmerged, and if they have no segment, in memory.
