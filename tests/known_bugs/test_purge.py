@@ -7,7 +7,14 @@ import subprocess
 import time
 
 import pytest
-from harness import MIB, check_behavior, repeat_in_background, wait_until
+from harness import (
+    MIB,
+    TIMEOUT_SECONDS,
+    check_behavior,
+    known_bug,
+    repeat_in_background,
+    wait_until,
+)
 from proxies import start_thread
 
 DEADLINE_SECONDS = 16
@@ -156,3 +163,26 @@ def test_rotate_key_ends_while_a_server_has_a_full_disk(cluster):
     cluster.limit_file_size(cluster.servers[2], 0)
     result = cluster.try_cli("rotate-key", timeout=40)
     check_behavior(result.returncode == 0 and not cluster.is_rotating(), result.stderr)
+
+
+@known_bug("slow-download-blocks-rotation")
+def test_rotation_finishes_during_a_slow_download(cluster):
+    # The file exceeds the gateway's read-ahead and the sockets' buffers.
+    cluster.upload_file("large", b"\0\0" + os.urandom(80 * MIB))
+    cluster.install_next_key()
+    headers = {"Authorization": f"Bearer {cluster.create_api_key('reader', '--scope=read')}"}
+    url = f"{cluster.url}/v1/documents/large/content"
+    with cluster.client.stream("GET", url, headers=headers) as response:
+        assert response.status_code == 200
+        chunks = response.iter_bytes(64 << 10)
+        rotation = cluster.spawn_child(
+            [cluster.command[0], "rotate-key"], env=os.environ | cluster.build_variables()
+        )
+
+        def read_chunk_and_poll_rotation():
+            next(chunks)
+            return rotation.poll() is not None
+
+        has_finished = wait_until(read_chunk_and_poll_rotation, timeout=10)
+    assert rotation.wait(TIMEOUT_SECONDS) == 0
+    check_behavior(has_finished, "rotate-key ended only after the download")

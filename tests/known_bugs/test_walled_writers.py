@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import check_behavior, write_file
+from harness import check_behavior, known_bug, write_file
 from proxies import start_http_proxy
 
 
@@ -134,3 +134,30 @@ def test_writer_behind_a_wall_stores_no_new_file_of_a_renamed_walled_directory(
         assert cluster.try_cli("add", path, f"--api-key={walled_key}").returncode
         check_behavior(not cluster.search_ids("offer", api_key=walled_key), "the wall is passed")
     assert cluster.search_ids("picnic", api_key=walled_key)
+
+
+@known_bug("moved-directory-without-own-rule")
+@pytest.mark.parametrize(
+    ("rule_directory", "rule_option", "moved_directory"),
+    [
+        ("clients", "--path-labels={client}", "clients/acme"),
+        ("clients/acme", "--keyword=client:acme", "clients/acme/deal"),
+    ],
+    ids=["template", "subdirectory"],
+)
+def test_writer_behind_a_wall_stores_no_new_file_of_a_moved_directory_without_a_rule(
+    cluster, directory, walled_key, rule_directory, rule_option, moved_directory
+):
+    drive = write_file(directory / "drive/menu.txt", "lunch").parent
+    cluster.run_cli("add", drive)
+    write_file(drive / "clients/acme/first.txt", "engagement")
+    terms = write_file(drive / "clients/acme/deal/terms.txt", "terms")
+    cluster.run_cli("add", drive / rule_directory, rule_option)
+    cluster.run_cli("add", drive, "--sync")
+    assert cluster.get_labels(terms) == ["client:acme"]
+    assert not cluster.search_ids("engagement OR terms", api_key=walled_key)
+    (drive / moved_directory).rename(drive / "merger")
+    write_file(drive / "merger/offer.txt", "offer")
+    cluster.try_cli("add", drive, f"--api-key={walled_key}")
+    visible_ids = cluster.search_ids("offer", api_key=walled_key)
+    check_behavior(not visible_ids, visible_ids)

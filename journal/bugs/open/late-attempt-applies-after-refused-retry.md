@@ -4,6 +4,7 @@ A model found this with a soak of partial faults, in which a document went missi
 
 **Symptom.** A delete of a held document waits in a gateway with a slow link to the servers, and its client times out. The retry, with the same `Idempotency-Key`, gets 409 from another gateway.
 The hold is then released, and the first attempt deletes the document. With a link of 2 Mbit/s during a compaction, 9 of 30 such documents were deleted, and none while the holds stayed.
+It needs no slow link: a model tester lost 2 of 15 to a zone's partition of 15 s among divided gateways.
 
 **Cause.** Only a commit records a key. A refusal leaves no trace, and an update goes on after its client has disconnected. By reading, a refusal by a wall or a precondition is no different.
 

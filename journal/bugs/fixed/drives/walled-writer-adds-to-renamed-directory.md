@@ -16,5 +16,6 @@ lets a writer test guesses without the audit record of a refused put.
 above its files, and fails them if that is a hidden rule's directory under a name without a rule. Only someone who can see the directory knows those numbers.
 
 **Limits.** A directory that was copied, or is on a volume without birth times, is not recognized before the next unrestricted `add --sync`.
+Nor is [one without a rule of its own](../../open/moved-directory-without-own-rule.md).
 
 **Test.** `test_writer_behind_a_wall_stores_no_new_file_of_a_renamed_walled_directory` in `tests/known_bugs/test_walled_writers.py`.
