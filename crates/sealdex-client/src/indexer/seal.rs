@@ -7,11 +7,11 @@
 
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Rejection, Task};
-use sealdex_protocol::limits::MAX_TAIL_BYTES;
+use sealdex_protocol::limits::{MAX_TAIL_BYTES, SESSION_TIMEOUT};
 use sealdex_protocol::version::Version;
 use sealdex_replica::Maintenance;
 use sealdex_transport::Lane;
-use tokio::time::sleep;
+use tokio::time::{Duration, Instant, sleep};
 
 use super::Indexer;
 use super::build::{BuildTarget, SegmentMode, count_weighted_pairs};
@@ -28,6 +28,9 @@ use crate::snapshot::{
 
 /// With a small memory budget, the tail is sealed at a quarter of the size that the client admits.
 const BUDGET_BYTES_PER_SEAL_BYTE: usize = 32;
+/// How long a caller waits for another client's seal. It doubles with each further one.
+const WAITER_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const MAX_WAITER_HEDGE_DELAY: Duration = Duration::from_secs(300);
 
 impl Indexer {
     /// Returns the size of the tail at which a seal is due.
@@ -55,14 +58,32 @@ impl Indexer {
         }
     }
 
+    /// A request waits for this, so it hedges an open seal however small the tail is.
     pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {
         let cluster = &self.cluster;
         cluster.run_barrier().await?;
         let index = cluster.get_index();
+        // Before version 11 a hedge discards the other seal's work, so it waits longer.
+        let mut hedge_delay = match cluster.has_version(Version::V11) {
+            true => WAITER_HEDGE_DELAY,
+            false => SESSION_TIMEOUT,
+        };
+        let mut awaited: Option<(SessionId, Instant)> = None;
         while cluster
             .read_state(|state| state.tail.front().is_some_and(|entry| entry.index <= index))
         {
-            if !retry_operation(|| self.run_seal(Task::Seal)).await? {
+            let task = match (cluster.read_state(|state| state.iter_seals().last()), awaited) {
+                (Some(latest), Some((seal, hedge_time))) if latest == seal => {
+                    if Instant::now() < hedge_time { Task::Seal } else { Task::HedgeSeal(seal) }
+                }
+                (Some(latest), _) => {
+                    awaited = Some((latest, Instant::now() + hedge_delay));
+                    hedge_delay = (2 * hedge_delay).min(MAX_WAITER_HEDGE_DELAY);
+                    Task::Seal
+                }
+                (None, _) => Task::Seal,
+            };
+            if !retry_operation(|| self.run_seal(task.clone())).await? {
                 sleep(POLL_INTERVAL / 4).await;
             }
             cluster.run_barrier().await?;

@@ -105,3 +105,16 @@ async fn seal_among_many_gateways_builds_its_segment_unless_the_tail_is_almost_f
     assert_eq!(list_segment_flags(&client).await, [true, false]);
     assert_eq!(search_ids(&client, "all").await.len(), 32);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn import_does_not_wait_for_the_seal_of_a_slow_gateway() {
+    let (servers, slow) = start_cluster(1).await;
+    slow.put_document(create_document("a", "old")).await.unwrap();
+    let pending = slow.0.indexer.prepare_seal().await.unwrap();
+    let healthy = connect_client(&servers).await;
+    let import = import_documents(&healthy, vec![create_document("a", "new")]);
+    tokio::time::timeout(Duration::from_secs(120), import).await.unwrap();
+    assert!(slow.0.indexer.publish_if_claimed(pending).await.is_err());
+    assert_eq!(search_ids(&slow, "new").await, ["a"]);
+    assert!(search_ids(&slow, "old").await.is_empty());
+}

@@ -364,7 +364,7 @@ impl Breakpoint {
             | Command::Membership(RegisterGateway { .. } | PinServerKeys(_)) => {
                 return Box::new(|_| ());
             }
-            Command::OpenSession(Task::Seal) => {
+            Command::OpenSession(Task::Seal | Task::HedgeSeal(_)) => {
                 return Box::new(move |result| {
                     if let Ok(Response::Committed { index, .. }) = result {
                         self.state.lock().seal_sessions.insert(*index);
