@@ -74,6 +74,9 @@ At 2,000 a second for 30 s, alternating. Each run has its failed batches of 6,00
 In three of the runs after the change, and the last one before it, the median batch took 4 to 7 s, and 12 to 63 searches got 429. The gateways probably lacked CPU, but no run on an idle machine shows that.
 Only the 32 were refused for a full tail.
 
+With four gateways, and so with segments, single runs at 2,000 a second had no failure: without a fault, with a slow server and with a slow gateway. The longest seals took 1.7, 6.6 and 7.1 s, and the
+tail had up to 7,061, 12,343 and 15,068 texts. The last two are at its limit or in its reserve. That schedule was not measured at size.
+
 The rest of an update's path needed no change. An object is durable without its slowest servers, a writer waits at most 50 ms for another gateway's head, and the audit log is local.
 
 ## Costs
