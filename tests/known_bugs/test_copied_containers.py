@@ -53,7 +53,25 @@ def test_standby_walls_only_the_messages_that_the_backup_lacks(start_cluster, di
     for name in ["0.backup", "1.backup"]:
         standby.run_cli("restore", directory / name, "--trust-labels")
     assert standby.search_ids("matter:1", api_key=api_key) == primary.search_ids("public")
-    assert sorted(standby.get_labels(*standby.search_ids("erased"))) == ["matter:1", "team:hr"]
+    labels = standby.get_labels(*standby.search_ids("erased"))
+    assert sorted(labels) == ["matter:1", "unverified team:hr"]
+
+
+def test_restore_of_an_older_backup_grants_no_access_to_a_newer_message(
+    cluster, directory, walled_key
+):
+    granted_key = cluster.create_api_key("granted", "--scope=read", "--require=client:acme")
+    path = write_file(directory / "a.mbox", f"{HEAD}lunch\n\n{HEAD}tea\n\n")
+    cluster.run_cli("add", path, "--keyword=client:acme")
+    cluster.run_cli("backup", directory / "0.backup")
+    cluster.run_cli("label", path, "--remove=client:acme", "--add=client:other")
+    write_file(path, f"{HEAD}lunch\n\n{HEAD}tea\n\n{HEAD}rebate\n\n")
+    cluster.run_cli("add", path, "--replace", "--keyword=client:other")
+    cluster.run_cli("restore", directory / "0.backup")
+    assert cluster.search_ids("rebate") and cluster.search_ids("lunch", api_key=granted_key)
+    assert not cluster.search_ids("rebate", api_key=walled_key)
+    visible_ids = cluster.search_ids("rebate", api_key=granted_key)
+    check_behavior(not visible_ids, visible_ids)
 
 
 @known_bug("later-wall-misses-kept-member")

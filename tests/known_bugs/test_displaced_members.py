@@ -3,7 +3,7 @@
 from email.message import EmailMessage
 
 import pytest
-from harness import check_behavior, write_file
+from harness import check_behavior, known_bug, write_file
 from test_replaced_members import add_archive, build_archive, build_mailbox
 
 
@@ -73,3 +73,76 @@ def test_refiled_message_keeps_a_folder_label_that_a_user_gave(cluster, name):
         upload_mailbox(name, folder)
         labels = cluster.get_labels(*cluster.search_ids("rebate"))
         assert sorted(labels) == sorted(["folder:exhibits", f"folder:{folder.lower()}"])
+
+
+@pytest.mark.parametrize(
+    "option, second_host, is_exported_again",
+    [
+        ("--sync", "bob", False),
+        ("--replace", "bob", False),
+        ("--sync", "alice", False),
+        ("--sync", "bob", True),
+    ],
+)
+def test_renamed_directory_keeps_the_deletion_of_one_delivery(
+    cluster, directory, option, second_host, is_exported_again
+):
+    def add_mailboxes(name, domain, *options):
+        entries = {
+            f"{name}/alice.mbox": build_mailbox("rebate", "lunch", host=f"alice.{domain}"),
+            f"{name}/bob.mbox": build_mailbox("rebate", name, host=f"{second_host}.{domain}"),
+        }
+        add_archive(cluster, directory / "a.zip", entries, *options)
+
+    add_mailboxes("march", "example")
+    alice_id, _ = sorted(cluster.search_ids("rebate"))
+    assert "alice.mbox" in alice_id
+    cluster.run_cli("delete", alice_id)
+    add_mailboxes("april", "b.example" if is_exported_again else "example", option)
+    assert cluster.search_ids("april")
+    member_ids = cluster.search_ids("rebate")
+    check_behavior(["bob.mbox" in member_id for member_id in member_ids] == [True], member_ids)
+
+
+@known_bug("renamed-mailboxes-swap-deliveries")
+def test_renamed_mailboxes_keep_the_deletion_of_one_of_two_equal_messages(cluster, directory):
+    def add_mailboxes(year):
+        entries = {
+            f"alice-{year}.mbox": build_mailbox("rebate", "lunch"),
+            f"bob-{year}.mbox": build_mailbox("rebate", "tea"),
+        }
+        add_archive(cluster, directory / "a.zip", entries, "--sync")
+
+    add_mailboxes(2031)
+    cluster.run_cli("delete", min(cluster.search_ids("rebate")))
+    add_mailboxes(2032)
+    (member_id,) = cluster.search_ids("rebate")
+    check_behavior("bob-" in member_id, member_id)
+
+
+@pytest.mark.parametrize("option", ["--sync", "--replace"])
+@pytest.mark.parametrize("is_expanded", [True, False])
+def test_deleted_attachment_stays_deleted_in_a_further_copy_of_its_message(
+    cluster, directory, option, is_expanded
+):
+    message = (
+        b"From a Tue Mar  4 10:00:00 2031\nFrom: c@a.example\nTo: b@b.example\n"
+        b"Message-ID: <cover@a.example>\nDate: 4 Mar 2031 11:00 +0000\nSubject: Terms\n"
+        b"Content-Type: multipart/mixed; boundary=b\n\n--b\n\ncover\n--b\n"
+        b"Content-Disposition: attachment; filename=terms.txt\n\nrebate\n--b--\n\n"
+    )
+
+    def add_mailbox(copy_count, words, expands_attachments=True):
+        path = write_file(directory / "a.mbox", message * copy_count + build_mailbox(*words))
+        cluster.run_cli("add", path, option, *["--expand-attachments"] * expands_attachments)
+
+    add_mailbox(1, ["lunch"], is_expanded)
+    add_mailbox(1, ["lunch", "tea"])
+    (attachment_id,) = cluster.search_ids("rebate")
+    assert attachment_id.endswith("terms.txt")
+    cluster.run_cli("delete", attachment_id)
+    add_mailbox(2, ["lunch", "tea"])
+    add_mailbox(2, ["lunch", "tea", "golf"])
+    assert cluster.search_ids("golf") and len(cluster.search_ids("cover")) == 2
+    revived_ids = cluster.search_ids("rebate")
+    check_behavior(not revived_ids, revived_ids)

@@ -5,7 +5,7 @@ A model found this while it fixed [the case of an earlier wall](../fixed/backups
 **Symptom.** A mailbox gets a label, and a message leaves its file. A standby restores that backup, and keeps the message. A wall that is then set on the label
 does not hide it.
 
-**Cause.** A restore gives the members that its backup lacks only those new labels of their container that are protected at that time. Any other label may grant access.
+**Cause.** A restore gives the members that its backup lacks only those new labels of their container that are protected at that time, as `unverified` ones.
 
 **Considered.** Giving them every new label as an `unverified` one would cover later walls and grant nothing. But each restore of an older backup would then relabel
 the newer messages, and any new label would block its container until the job ends.

@@ -4,7 +4,8 @@
 //! A job stores a container and its members in any order. Their labels still agree afterwards:
 //!
 //! - A label that a request has added to a container since the job began stays on it and on its members.
-//! - A protected label that a restore adds to a container reaches the members that the backup lacks.
+//! - A protected label that a restore adds to a container reaches the members that the backup lacks, as
+//!   an unverified one.
 
 use foldhash::HashSet;
 use sealdex_protocol::version::Version;

@@ -2,11 +2,11 @@
 //!
 //! Each is idempotent, because no request writes the members meanwhile.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sealdex_protocol::job::JobId;
+use sealdex_text::UNVERIFIED_PREFIX;
 use sealdex_text::query::Query;
 
 use super::change::ContainerChange;
@@ -15,7 +15,7 @@ use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::record::relation::{IS_DELETED, IS_MEMBER, PendingChange, Relation, Role};
 use crate::update::{LabelChange, LabelTerms, Records};
-use crate::{Error, Restriction, Result, StoredDocument};
+use crate::{Error, Restriction, Result, StoredDocument, build_unverified_label};
 
 /// Whether the bytes of a container have a deleted member.
 #[derive(Clone, Copy, PartialEq)]
@@ -67,21 +67,27 @@ impl ContainerChange {
         .await
     }
 
-    /// Adds `labels` to the members that the restore `job_id` has not stored. The others have the
+    /// Adds `labels` as unverified ones to the members that the restore `job_id` has not stored. Those may
+    /// be newer than the backup, so its labels must not grant access to them. The other members have the
     /// labels of their own lines.
     pub async fn label_kept_members(&self, labels: &[String], JobId(job_id): JobId) -> Result<()> {
-        let Ok(change) = LabelChange::new(labels, &[]) else { return Ok(()) };
-        let mut ids = BTreeSet::new();
         for label in labels {
-            let unlabeled = Query::all([build_member_query(&self.id), !Query::from_label(label)]);
-            ids.extend(self.client.list_matching_ids(unlabeled).await?);
+            let unverified = match label.starts_with(UNVERIFIED_PREFIX) {
+                true => label.clone(),
+                false => build_unverified_label(label),
+            };
+            let labeled = Query::any([Query::from_label(label), Query::from_label(&unverified)]);
+            let Ok(change) = LabelChange::new(&[unverified], &[]) else { continue };
+            let unlabeled = Query::all([build_member_query(&self.id), !labeled]);
+            let ids = self.client.list_matching_ids(unlabeled).await?;
+            let added_bytes = LabelTerms::new(&change)?.added_bytes;
+            let add_label = move |old: &Record, _: &HoldTable| {
+                let is_kept = old.get_history().local.restore_id != job_id;
+                is_kept.then(|| change.apply_to_member(old)).flatten().or_else(|| Some(old.clone()))
+            };
+            self.replace_members(&ids, added_bytes, add_label).await?;
         }
-        let added_bytes = LabelTerms::new(&change)?.added_bytes;
-        let add_labels = move |old: &Record, _: &HoldTable| {
-            let is_kept = old.get_history().local.restore_id != job_id;
-            is_kept.then(|| change.apply_to_member(old)).flatten().or_else(|| Some(old.clone()))
-        };
-        self.replace_members(&Vec::from_iter(ids), added_bytes, add_labels).await
+        Ok(())
     }
 
     /// Changes the labels of all members, and releases them from their inherited protection.

@@ -15,6 +15,7 @@
 
 mod damaged_items;
 mod members;
+mod moved_members;
 #[cfg(test)]
 mod tests;
 
@@ -238,7 +239,13 @@ impl<'a> Matcher<'a> {
         candidates.retain(|_| message.is_some() || self.is_deleted_key(key));
         self.used_keys.extend(entries.iter().map(|entry| entry.key.clone()));
         self.match_group(&entries, &candidates);
-        let versions = message.iter().flat_map(|own| own.stored.iter().chain(&own.sources));
+        // A copy of a message whose attachments are stored follows those, and their deletions.
+        let is_unexpanded = |index: &&usize| {
+            self.list_members_below(&self.stored[**index].key, MEMBER_SEPARATOR).is_empty()
+        };
+        let versions = message
+            .iter()
+            .flat_map(|own| own.stored.iter().chain(own.sources.iter().filter(is_unexpanded)));
         let was_in_message = versions.filter_map(|&index| self.get_version(index)).any(|old| {
             old.was_whole
                 && (root.summary.other_hashes.contains(&old.content_hash)
@@ -256,6 +263,9 @@ impl<'a> Matcher<'a> {
             };
             let mut is_deleted = message.is_none() && !placement.is_same_content;
             if let Some(message) = message.filter(|_| placement.stored.is_none()) {
+                is_deleted |= !placement.is_same_content
+                    && self.deletions[entry.index] != Deletion::None
+                    && self.has_deleted_copy(key, get_suffix(entry.summary));
                 // In a further copy of a message, it is a copy of that one's attachment.
                 for &source in &message.sources {
                     let key = [&self.stored[source].key, get_suffix(entry.summary)].concat();
@@ -277,6 +287,16 @@ impl<'a> Matcher<'a> {
                 _ => Decision::Store(placement),
             });
         }
+    }
+
+    /// Whether the attachment with the key `suffix` is deleted in a copy of the message `message_key`.
+    /// An attachment that was omitted for that reason has no deleted member of its own.
+    fn has_deleted_copy(&self, message_key: &str, suffix: &str) -> bool {
+        strip_copy_number(message_key).is_some_and(|(directory, name)| {
+            self.list_members_below(directory, name).into_iter().any(|index| {
+                self.get_version(index).is_none() && self.stored[index].key.ends_with(suffix)
+            })
+        })
     }
 
     fn is_deleted_key(&self, key: &str) -> bool {
@@ -346,7 +366,7 @@ impl<'a> Matcher<'a> {
         );
         self.accept_pairs(pairs, true);
 
-        let moved = self.match_moved_members(entries, &live);
+        let moved = self.match_moved_members(entries, &live, &deleted);
         let is_renumbered = self.match_deleted_members(entries, &deleted, &moved);
         self.match_edited_members(entries, &live, &moved);
         self.place_new_members(entries, &live, &moved, is_renumbered);
@@ -431,18 +451,9 @@ impl<'a> Matcher<'a> {
         &mut self,
         entries: &[Entry<'a>],
         live: &[usize],
+        deleted: &[usize],
     ) -> HashMap<usize, usize> {
-        let empty_hash = hash_content(&[]);
-        let sign = |hash: &'a [u8; 32], keys: &'a [[u8; 16]]| {
-            let hash = (*hash != empty_hash).then_some(&hash[..]);
-            Vec::from_iter(hash.into_iter().chain(keys.iter().map(|key| &key[..])))
-        };
-        let pairs = self.pair_members(
-            entries,
-            live,
-            |new| sign(&new.summary.content_hash, &new.summary.message_keys),
-            |old| sign(&old.content_hash, &old.message_keys),
-        );
+        let pairs = self.pair_moved_members(entries, live, deleted);
         let undecided = entries.iter().filter(|entry| self.decisions[entry.index].is_none());
         let new_names =
             HashSet::from_iter(undecided.flat_map(|entry| [entry.key.as_str(), entry.path]));
