@@ -125,6 +125,7 @@
 - [A restore deletes a member that was added again after the backup](backups/restore-deletes-added-member.md)
 - [A restore dropped a person's former names](backups/restore-drops-former-names.md)
 - [The restore of an earlier backup freed a held file whose word has a modifier letter](backups/restore-frees-held-file-with-modifier-letter.md)
+- [The restore of an older backup discloses a newer message](backups/restore-grants-old-label-to-newer-member.md)
 - [Weekday files in weekday order restored the previous week](backups/restore-ignores-newer-files.md)
 - [A newer backup did not revoke a key that an older one had installed](backups/restore-keeps-revoked-key.md)
 - [A restore took a replaced document out of a wall on a conjunction or a period](backups/restore-lifts-compound-wall.md)
@@ -185,6 +186,7 @@
 - [`add` lifts the quarantine of a restore](drives/add-lifts-quarantine.md)
 - [`add` checked one read of a file and stored another](drives/add-stores-unchecked-bytes.md)
 - [`add` undid acknowledged label changes](drives/add-undoes-label-changes.md)
+- [A printed command lacked the label of the command that had failed](drives/advice-drops-given-label.md)
 - [The advised command for a mailbox stores a deleted message](drives/advice-revives-deleted-message.md)
 - [Gathered uploads of `AsyncClient` run out of file descriptors](drives/async-uploads-exhaust-descriptors.md)
 - [A rename that changes only the case leaves the old document, and its labels, behind](drives/change-of-case-is-no-move.md)
@@ -302,6 +304,7 @@
 - [A plain-text content control splits its word](files/content-control-splits-word.md)
 - [A mailbox with `Content-Length` is split inside a body](files/content-length-is-ignored.md)
 - [The name of an attachment in several RFC 2231 sections is garbled](files/continued-name-is-garbled.md)
+- [A deleted attachment returns in a further copy of its message](files/copied-message-revives-attachment.md)
 - [Another form of a walled or deleted message is readable](files/copy-of-message-escapes-wall.md)
 - [A `Date:` or `Subject:` line of a cover sheet hid the fields of its message](files/cover-sheet-line-hides-message-fields.md)
 - [A CSV record was read as one amount](files/csv-record-read-as-amount.md)
@@ -376,6 +379,7 @@
 - [Reindexing never ended](files/reindexing-never-ends.md)
 - [Reindexing of large texts repeats its work, and starves on a busy machine](files/reindexing-repeats-its-analysis.md)
 - [An attachment that stays in its message escapes its wall](files/remaining-attachment-escapes-wall.md)
+- [A replacement loses a live message and revives a deleted one](files/renamed-directory-swaps-deliveries.md)
 - [A renumbered archive or mailbox gives labels and deletions to other members](files/renumbered-archive-moves-deletions.md)
 - [A replacement removes a `folder:` label that a user gave to a message](files/replacement-removes-given-folder-label.md)
 - [A replacement returns a `folder:` label that an admin removed](files/replacement-returns-removed-folder-label.md)
@@ -478,6 +482,7 @@
 - [A change by query gets 504 although it has applied](queries/change-by-query-fills-its-own-tail.md)
 - [A citation such as `2A:14-1` was read as a label](queries/citation-read-as-label.md)
 - [`30 € 100` was read as `30` and `€100`](queries/currency-between-numbers.md)
+- [A deletion by `bo?` took a document with `boss`](queries/delete-reads-two-letters-as-one.md)
 - [A deletion by query took files on the strength of text that was never read](queries/deletion-trusts-unread-text.md)
 - [A denied keyword, or the advice of its refusal, left one of its terms visible](queries/denied-keyword-hides-too-few-terms.md)
 - [Wildcards, word forms and ranges missed documented matches](queries/documented-matches-are-missed.md)
@@ -497,6 +502,7 @@
 - [A line end or an invisible character hides proximities, amounts and Korean words](queries/line-end-hides-matches.md)
 - [A compound with a soft hyphen was not found](queries/lone-soft-hyphen-hides-compound.md)
 - [Words that differ only after 256 bytes match each other](queries/long-words-share-term.md)
+- [`sm??h*` took many seconds on a few thousand texts](queries/many-prefixes-scan-records.md)
 - [`NOT w/5` trusts cut passages and unread text](queries/negated-proximity-trusts-missing-text.md)
 - [In a nested proximity, one word serves as both operands](queries/nested-proximity-reuses-word.md)
 - [An option is taken for a missing query](queries/option-taken-for-missing-query.md)
@@ -565,6 +571,7 @@
 - [A large pipelined request hid a disconnect](resources/pipelined-request-hides-disconnect.md)
 - [One reply of one follower exhausted a gateway's memory](resources/reply-exhausts-gateway-memory.md)
 - [A restore waited for memory that it held itself](resources/restore-waits-for-its-own-memory.md)
+- [Searches of a lost segment hold every connection](resources/searches-of-a-lost-segment-exhaust-the-gateway.md)
 - [One slow owner stalled the searches and publications of healthy gateways](resources/slow-owner-stalls-other-gateways.md)
 - [Small requests for a large record exhausted a gateway's memory](resources/small-requests-for-large-records-exhaust-memory.md)
 - [The command line hangs if a gateway stalls within an error reply](resources/stalled-error-reply-hangs-cli.md)
@@ -661,6 +668,7 @@
 - [An import revives the members of a deleted container whose ID is used again](updates/import-revives-members-of-reused-id.md)
 - [An import leaves a walled label on a container, but not on its members](updates/import-separates-labels-of-container-and-members.md)
 - [An import undid the delete of anyone under a wall, and a deletion by query](updates/import-undoes-delete-of-equal-labels.md)
+- [An import waited for the seal of a slow gateway](updates/import-waits-for-slow-seal.md)
 - [An imported word matched a label query and a grant](updates/imported-word-matches-label.md)
 - [Two different imports with the same first document conflict](updates/imports-with-same-first-document-conflict.md)
 - [Invalid UTF-16 merges the IDs of an import](updates/invalid-utf16-merges-ids.md)
