@@ -1,6 +1,6 @@
 # CPU time of an undivided cluster, build options and the import of label fields
 
-One 32-core AMD EPYC virtual machine ran everything, with one server and one gateway. The builds are release builds of Rust 1.95.
+Each comparison ran on a 32-core AMD EPYC virtual machine, with one server and one gateway. The builds are release builds of Rust 1.95.
 
 ## Searches beside updates
 
@@ -18,6 +18,16 @@ Each kept its cluster, so a round includes the merges that the earlier ones caus
 No slowdown shows, but these runs cannot exclude one of a few percent: the CPU time depends on which segment builds fall into a run.
 In the fourth round, the threads that build segments had 6,075 and 3,262 samples, and those that serve requests 10,257 and 10,451.
 A search with its share of updates moves 6 to 8% more bytes: 11.6, 12.3 and 11.7 KB against 10.7, 11.6 and 11.0.
+
+A second comparison, with `48079ab3`, started each run of 10 s from a fresh copy of 100,000 imported texts. The host took 18 and 9 s of CPU time in the first round.
+
+| Round | `c8abd800`: CPU µs a search | p50/p99 ms | Bytes | `48079ab3`: CPU µs a search | p50/p99 ms | Bytes |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 894 | 4.16/28.93 | 7,913 | 812 | 3.28/9.73 | 8,639 |
+| 2 | 871 | 2.51/6.72 | 7,581 | 740 | 2.37/5.86 | 8,515 |
+| 3 | 670 | 1.83/4.61 | 7,161 | 608 | 1.89/4.61 | 8,175 |
+
+Again no slowdown shows, and the ranges overlap. The bytes are 9 to 14% higher, for a reason that was not found.
 
 ## Fat LTO and profile-guided builds
 
