@@ -44,3 +44,44 @@ The stages are from the log of slow searches with a threshold of 0, with updates
 1. What does [each change to the search path](../decisions/search/independent-parts.md) gain by itself, and all together beside `c8abd800` on the same machines and data?
 2. Does `c8abd800` upgrade one process at a time under this load, and then merge every segment, without a failed request?
 3. Does any request fail, and what is the p99, with one slow server or gateway, beside `verify`, a refill and a rotation? How long do searches stop when a whole group of servers is lost?
+
+The machines had the same sizes as before, but were quieter: two rounds of echoes had a median of 7 to 11 ms and a p99 of 40 to 47, or 67 on one gateway. `c8abd800` imported the 6,000,000 texts in 143 to 211 s.
+Unless a row says otherwise, the load was 6,000 searches and 2,000 updates a second, sent to the gateway with the fewest requests in flight. A hundredth of the answers was checked, with every search for a new update. **None was wrong.**
+
+### The gateways' builds, alternated
+
+The servers ran `c8abd800`. Each run had two steps of 9 s at 6,000 searches a second, and one each at 16,000 and 22,000. A cell has p50 / p99 in ms.
+
+| Build | 6,000 | Gateway CPU, ms | 16,000 | 22,000 | Its CPU, ms |
+|---|---|---|---|---|--:|
+| `c8abd800` | 34 / 74, 35 / 76 | 3.1, 3.3 | 61 / 154 | 113 / 231 | 1.59 |
+| `4fa7ad78` | 33 / 71, 33 / 80 | 3.7, 3.6 | 62 / 188 | 251 / 467 | 1.84 |
+| `c8abd800` | 34 / 77, 34 / 67 | 3.5, 3.3 | 72 / 146 | 152 / 371 | 1.75 |
+| `4fa7ad78` | 29 / 95, 33 / 89 | 4.2, 3.9 | 70 / 210 | **3% refused** | 1.93 |
+| `c8abd800` | 35 / 77, 37 / 79 | 3.4, 3.4 | 72 / 171 | 156 / 387 | 1.72 |
+| `4fa7ad78` | 35 / 83, 31 / 78 | 3.8, 3.5 | 67 / 205 | **2% refused** | 1.96 |
+| Not alternated: `a04f049e`, before the change to seals, 200 s with changing switches | 27 / 66 | 3.4 | | | |
+| Not alternated: the last build, on finalized servers, beside 4 repairs | 30 / 97, 28 / 59 | 3.5, 3.5 | 60 / 202 | 295 / 573 | 1.84 |
+
+**`4fa7ad78` was slower than the release.** Its [seals wrote no segment](../decisions/updates/seals-without-waits.md), so every gateway indexed every text. The last build, which is `4692b160` with `0001d8fe`, omits the segment only when a seal is late.
+It could not be alternated, because the cluster had been finalized. It has a lower median than the release, no clearly lower p99, and **at 22,000 a second a higher latency and 5 to 15% more CPU time,** whose cause was not found. It had 25 segments, and the release 17 at first.
+
+Without updates, `a04f049e` answered 24,600 of 28,000 searches a second, and 24,400 of 32,000. Every gateway then computed on 3.7 to 5.1 cores, and had 1.1 to 1.6 idle; tunnels and steal took the rest.
+
+### Upgrade, faults and background work
+
+Each ran once. The p99 is the median and the highest of those of single seconds. For a slow gateway it is from the other gateways' logs, which sample ten searches a second.
+
+| Step | Build | Searches: p99, ms | Updates: p99, ms | Failed |
+|---|---|--:|--:|---|
+| Beside the import's 8 to 16 merges, 25 s | `c8abd800` | 223 in all | 243 in all | 0 |
+| 40 servers, then 8 gateways, are replaced, 195 s | to `8c8f8fc5` | 57 to 81; 141 | 118 to 171; 381 | 0 |
+| After `finalize`, every segment is merged, 280 s | `8c8f8fc5` | 84 to 170; 461 | 155 to 209; 424 | 0 |
+| A gateway is 400 ms late, 30 s | `8c8f8fc5` | 112 | | 0 |
+| A gateway has 20 Mbit/s, 40 s | `8c8f8fc5` | 105 | | 1,342 searches and 149 updates; of the sampled searches, only its own |
+| A gateway's disk has 20 operations a second, 30 s | `8c8f8fc5` | 70 | | 0 |
+| A gateway is cut off from the others, 40 s | `8c8f8fc5` | 108 | | 42,829 searches in the first 30 s or so; of the sampled ones, only its own |
+| A server has 20 Mbit/s, 60 s, beside up to 8 merges | last | 86 to 218; 324 | 146 to 348; 494 | 0 |
+| A server's disk has 20 operations a second, 30 s | last | 93 to 201; 330 | 168 to 319; 453 | 0 |
+| A server is 400 ms late, 30 s | last | 81 to 167; 184 | 164 to 201; 289 | 0 |
+| `verify`, 120 of its 137 s | last | 159 to **606; 836** | 214 to 596; 922 | 0 |
