@@ -75,7 +75,7 @@ impl Context {
     pub(crate) async fn run_until_shutdown<T>(&self, future: impl Future<Output = T>) -> Result<T> {
         let output = self.shutdown.run_until_cancelled(future).await;
         output.ok_or_else(|| Error::Unavailable {
-            reason: "the client was dropped, or one of its tasks has panicked".into(),
+            reason: "the client was dropped, or one of its background tasks has failed".into(),
         })
     }
 

@@ -227,6 +227,9 @@ async fn run_canceled_copy(matter: &Matter, copy: &Copy, delay: Duration) -> Res
 async fn check_copy(matter: &Matter, [earlier, old]: [&Model; 2], copy: &Copy) -> Result<Model> {
     let mut model = old.clone();
     copy.apply_to_model(&mut model);
+    if copy.path == RESTORE_PATH {
+        verify_walls_of_kept_members(matter, [old, &model], &copy.source).await?;
+    }
     let view = matter.read_view().await?;
     adopt_container_labels(&mut model, old, &view);
     if copy.path == RESTORE_PATH {
@@ -274,6 +277,32 @@ async fn check_copy(matter: &Matter, [earlier, old]: [&Model; 2], copy: &Copy) -
         }
     }
     Ok(model)
+}
+
+/// A member that the backup of `source` lacks gets its container's new wall as an unverified label. This
+/// checks that the wall hides it, and then replaces that label with the plain one, as an admin would.
+async fn verify_walls_of_kept_members(
+    matter: &Matter,
+    [old, new]: [&Model; 2],
+    source: &Model,
+) -> Result<()> {
+    let [old, new, source] = [old, new, source].map(|model| model.list_members(Caller::Admin));
+    let visible = matter.search_members(Caller::User).await?;
+    let (gateway, wall) = (&matter.healthy_gateway, matter.format_label(Label::Wall));
+    let change = json!({"add_keywords": [wall], "remove_keywords": [format!("unverified {wall}")]});
+    for (member @ &(index, message), labels) in &new {
+        let had_no_wall = old.get(member).is_some_and(|labels| !labels.contains(&Label::Wall));
+        if had_no_wall && labels.contains(&Label::Wall) && !source.contains_key(member) {
+            ensure!(!visible.contains_key(member), "the walled user finds the kept {member:?}");
+            let id = matter.format_member_id(index, message);
+            let send_change = || async {
+                let request = matter.build_document_request(gateway, Method::PATCH, &id);
+                Ok(send_request(request.json(&change)).await?)
+            };
+            retry_until_success("a label change", send_change).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Lets each member that has returned have further labels, if its stored container had them.
