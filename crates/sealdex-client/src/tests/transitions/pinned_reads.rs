@@ -262,7 +262,11 @@ async fn idle_reader_keeps_a_replaced_run_and_a_dead_client_does_not() {
     // The writer is also the owner of the run's index.
     let owner = &writer.0.snapshots;
     owner.set_local_shards(snapshot::LocalShards::new(1, |_| true));
-    let segment = owner.load_catalog().await.unwrap().runs[0].run.segment.id;
+    let catalog = owner.load_catalog().await.unwrap();
+    // Only a loaded index is served, and the background load may come after the first merge.
+    catalog.load_runs(cluster).await.unwrap();
+    let segment = catalog.runs[0].run.segment.id;
+    drop(catalog);
     let pinned_segments = list_segment_files(&servers, &writer);
     // The first merge began under the pinned catalog, so the lease may also cover its output.
     merge_runs(&writer, 0).await;
