@@ -257,6 +257,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [The current code against the releases and OpenSearch](measurements/comparison.md)
 - [Replacing files under faults for an hour](measurements/content-soak.md)
 - [What the fixes after the third release cost](measurements/cost-of-correctness-fixes.md)
+- [CPU time of an undivided cluster, build options and the import of label fields](measurements/cpu-time-and-builds.md)
 - [Cryptography review](measurements/cryptography-review.md)
 - [Drives at scale](measurements/drives-at-scale.md)
 - [Earlier runs](measurements/earlier-runs.md)
@@ -290,6 +291,7 @@ the manual in [docs/](../docs) describes the current code. A file's name states 
 - [Black-box test of the page file, rebalancing, backup jobs and imports](measurements/storage-changes-test.md)
 - [Text lists at full size](measurements/text-lists-at-full-size.md)
 - [What a text update costs](measurements/update-cost.md)
+- [Where the time goes at the tail](measurements/where-the-time-goes-at-the-tail.md)
 - [Where the time goes with segment format 9](measurements/where-the-time-goes-format-9.md)
 - [Where the time goes with partitioned gateways](measurements/where-the-time-goes-partitioned.md)
 - [Where the time goes, on 40 servers and 8 gateways](measurements/where-the-time-goes.md)

@@ -85,3 +85,33 @@ Each ran once. The p99 is the median and the highest of those of single seconds.
 | A server's disk has 20 operations a second, 30 s | last | 93 to 201; 330 | 168 to 319; 453 | 0 |
 | A server is 400 ms late, 30 s | last | 81 to 167; 184 | 164 to 201; 289 | 0 |
 | `verify`, 120 of its 137 s | last | 159 to **606; 836** | 214 to 596; 922 | 0 |
+| A key rotation, 460 of its 487 s | last | 78 to 207; 393 | 146 to 296; 541 | 0 |
+| 19 servers are destroyed, with 12 segments; 3,000 searches and 800 updates a second | last | **all fail for 105 s,** then 275 to 616 | 261 to 640 | 217,023 searches. From 125 s on, **12,807 updates in 38 s** |
+| Those return with empty disks, 125 s | last | 154 to 553; 1,999 | 249 to 350; 7,373 | 0 |
+
+- **T21 is missed.** The slowest interim segment took 27 s to read, 10 to build and 61 to upload, beside the repairs of all other segments.
+- **The updates probably failed on a full disk.** With 21 servers left, an object needs every one of them. Repairs had filled one of 24 GiB, and seals logged that too few servers had stored their objects.
+- **Contents are still rewritten too often:** 5.0 times after the rotation, and 7.2 after the loss. That was not examined.
+- Goodput at three times the capacity was not measured on the last build.
+
+### Where the time goes now
+
+| | p50 / p99, ms | Limit | Gateways: computing | Other CPU | Steal | Idle | Link | Servers: idle |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `c8abd800` | 34 / 77, 34 / 67 | 9 / 45 | 32% | 16% | 6% | 44% | 8% | 79% |
+| The last build | 30 / 97, 28 / 59 | 9 / 45 | 34% | 16% | 6% | 43% | 7% | 77% |
+| at 22,000 | 295 / 573 | | 64% | 17% | 4% | 15% | 12% | 78% |
+| beside `verify` | 58 / 450, by the seconds' medians | | 42% | 18% | 7% | 32% | 14% | 69% |
+
+| Searches, means in ms | In the gateway | Its batches | Of that, the barrier | The rounds | Then owners: small searches | Large ones |
+|---|--:|--:|--:|--:|--:|--:|
+| The middle fifth | 25 | 14 | 7 | 6 | 11 | 1 |
+| The slowest 3% | 103 | 64 | 47 | 23 | 32 | 7 |
+| The slowest 3% beside `verify` | 580 | 498 | 446 | 151 | 64 | 18 |
+
+## What stands in the way
+
+- **Twice the capacity.** At the limit the gateways have 15% of their cores idle, and the profile is flat. Doubling needs half the CPU time a search, and no coordination gives that. Fewer parts for each search would, at the cost of memory.
+- **Half the p99.** That is 38 ms here, below the echoes' own 45. The slowest searches now wait in their own gateway's barrier, which no other owner can shorten.
+- **A median of twice the floor.** A search has the generator's round trip, a wait for a batch, a barrier, and then a call to the owners. More frequent batches made it slower.
+- **Twice the steady p99 beside background work.** Merges and a rotation give two to three times. Beside `verify` barriers take 450 ms, probably because the verifying gateway's link is full; the gateways were not examined one by one.
